@@ -22,7 +22,9 @@ The first column is scaled from part of an epoch, and the last is computed.
 | None | 115.8 |
 | zlib on each page. Not built | Its changes would shrink by a third |
 | **Changes sorted into columns and byte planes, and then zlib. A widening leaves out its new width** | 59.9 |
-| **A widening names its text by rank, in two bytes and not four** | 58.7, while tests ran beside it. Its pages alone come to 53.9 |
+| **A widening names its text by rank, in two bytes and not four** | 58.7, and then 54.6 and 54.6 side by side |
+
+The pages alone come to 53.9. In the run of 58.7, tests competed with the crowd, so late pages were probably asked for twice. The crowd renews no listed text, which would add a few MB.
 
 We first stopped at the third row, since part of an epoch with the smaller bulletin had promised 50. A separate Huffman table for each column gained nothing, at 10 KB a page.
 

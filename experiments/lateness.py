@@ -83,7 +83,20 @@ LOADS = {
     "long streams": (CHAT, 60, lambda: {"messages": said("Go"), "max_tokens": 130_000, "stream": True}),
     "long answers, stops": (CHAT, 30, lambda: {"messages": said("Go"), "max_tokens": 130_000, **stops()}),
     "burst": (CHAT, 1000, lambda: {"messages": said("Go")}),
+    "large PDFs": (
+        "/v1/messages",
+        30,
+        lambda: documents(lambda pdfs: pdfs.pdf(pdfs.says("a"), trailer=b" " * 3_000_000)),
+    ),
+    "endless PDFs": ("/v1/messages", 30, lambda: documents(lambda pdfs: pdfs.slow())),
 }
+
+
+def documents(make):
+    sys.path.insert(0, str(Path(__file__).parents[1]))
+    from tests.gateway.api import test_pdfs
+
+    return {"messages": test_pdfs.asked(make(test_pdfs))["messages"]}
 
 
 def marks():

@@ -112,6 +112,7 @@ UNREADABLE = {
     "blank": (pdf(b""), "no text"),
     "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
     "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
+    "garbled": (pdf(says("One"), says("Two")).replace(zlib.compress(says("Two"))[-9:], bytes(9)), "damaged"),
     "junk": (b"%PDF-1.7 junk %%EOF", "damaged"),
     "many": (pdf(*[says("a")] * (MAX_PAGES + 1)), f"at most {MAX_PAGES}"),
 }

@@ -63,10 +63,14 @@ def _read_source(source: Fields) -> str:
 
 def _decode(file: Fields, name: str) -> str:
     """Base64, bare or as a data URL. Clients label files loosely, so only the bytes say what is text."""
+    param, encoded = file.param(name), file.text(name)
+    if (found := pdfs.FOUND.get(None)) and param in found.texts:
+        return found.texts[param]
     try:
-        data = base64.b64decode("".join(file.text(name).split(";base64,", 1)[-1].split()), validate=True)
+        data = base64.b64decode("".join(encoded.split(";base64,", 1)[-1].split()), validate=True)
         if data.startswith(pdfs.MAGIC):
-            return pdfs.FOUND.get().text(file.param(name), data)
+            pdfs.FOUND.get().files[param] = data
+            return "unread"  # The body will be parsed again.
         if b"\0" not in data:
             return data.decode("utf-8-sig")
     except ValueError:

@@ -7,7 +7,9 @@ inside a gateway. What a reader would see and the text lacks is either marked in
 import ctypes
 import json
 import os
+import re
 import sys
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -25,6 +27,8 @@ _FEW_SHAPES = 8
 # The share of a page's characters that may be unknown. Fonts often don't name bullets and signs.
 _UNKNOWN_SHARE = 0.2
 _UNKNOWN = "\ufffd"
+# A stream that begins with zlib's header.
+_PACKED = re.compile(rb">>\s*stream\r?\n(x[\x01\x5e\x9c\xda].*?)endstream", re.DOTALL)
 
 
 class _Refused(Exception):
@@ -35,6 +39,8 @@ def _pages(data: bytes) -> Iterator[str]:
     if b"%%EOF" not in data[-1024:]:  # PDFium would read what is left of it.
         raise _Refused("it is cut off or damaged.")
     document = pypdfium2.PdfDocument(data)
+    if raw.FPDF_GetSecurityHandlerRevision(document) == -1:  # Or else its streams are encrypted.
+        _check_streams(data)
     if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
         raise _Refused("it is an XFA form. Print it to a new PDF first.")
     document.init_forms()
@@ -50,6 +56,17 @@ def _pages(data: bytes) -> Iterator[str]:
         raise _Refused("it has no text.")
     if document.count_attachments():
         yield "[Attached files are left out]"
+
+
+def _check_streams(data: bytes) -> None:
+    """PDFium ignores their checksums, and shows a damaged page as far as it can, or with other letters."""
+    for found in _PACKED.finditer(data):
+        unpacker, rest = zlib.decompressobj(), found[1]
+        with suppress(zlib.error):
+            while unpacker.decompress(rest, 1 << 24) and not unpacker.eof:
+                rest = unpacker.unconsumed_tail
+        if not unpacker.eof:
+            raise _Refused("it is damaged.")
 
 
 def _text(page: pypdfium2.PdfPage, number: int) -> str:

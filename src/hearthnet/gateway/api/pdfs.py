@@ -41,10 +41,6 @@ class Found:
     files: dict[str, bytes] = field(default_factory=dict)
     texts: dict[str, str] = field(default_factory=dict)
 
-    def text(self, param: str, data: bytes) -> str:
-        self.files[param] = data
-        return self.texts.get(param, "unread")
-
 
 FOUND = ContextVar[Found]("found")
 
@@ -66,7 +62,7 @@ class Pdfs:
                     if reading.fault:
                         raise RequestError(f"{REFUSAL} '{param}': {reading.fault}", param, "unreadable_file")
                     texts[param] = reading.text
-        except TimeoutError:
+        except OSError:  # Time ran out, or the system has no room for a process.
             raise Unreached from None
         return texts
 

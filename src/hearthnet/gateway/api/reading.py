@@ -6,13 +6,14 @@ from functools import partial
 from typing import TypeVar
 
 from hearthnet.gateway.api.pdfs import FOUND, Found, Pdfs
-from hearthnet.models.request import Request, texts, too_large
+from hearthnet.models.request import MAX_REQUEST_BYTES, Request, texts, too_large
 from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
 
 T = TypeVar("T")
 
-# The time to parse a body follows the number of its values. So many take some tens of milliseconds.
+# The time to parse a body follows the number of its values. So many take some tens of milliseconds, as do
+# megabytes of a file in base64.
 MANY_VALUES = 8192
 
 # Routing hashes each message, and looks for calls in each answer. At worst, a prompt of this size takes about
@@ -33,7 +34,8 @@ class Reader:
     async def read(self, parse: Callable[[bytes], T], body: bytes) -> T:
         token, work = FOUND.set(found := Found()), partial(parse, body)
         try:
-            parsed = work() if body.count(b",") < MANY_VALUES else await self._aside(work)
+            small = len(body) < MAX_REQUEST_BYTES and body.count(b",") < MANY_VALUES
+            parsed = work() if small else await self._aside(work)
             if not found.files:
                 return parsed
             found.texts = await self.pdfs.texts(found.files)

@@ -34,7 +34,8 @@ The rest, by name:
   a port.
 - **Failed on both:** `tool_calls_stay_slow_after_overload` (16.3 s, and 22.7 s on 0.6.0), `deadline_missed_in_burst`
   (none late, but none of its long answers complete), `system_prompt_before_a_document_is_not_cached`,
-  `own_system_prompt_is_read_for_every_chat` and `one_picture_ends_a_conversation_for_good`.
+  `own_system_prompt_is_read_for_every_chat` and `one_picture_ends_a_conversation_for_good`. The last two are
+  [no bugs](documents-and-long-readings.md#two-scripts-that-fail-are-no-bugs).
 - **Stopped on both,** so they check nothing now: `dead_entries_are_kept`, `audits_ignore_private_cache`,
   `short_link_keeps_relays_down_after_a_power_cut`, `returning_relay_asks_the_dead_for_its_snapshot`,
   `restart_in_a_closed_network_loses_findings`, `slow_start_answers_the_roll_without_its_votes`,

@@ -36,6 +36,7 @@ def pdf(*pages, notes=b"", catalog=b"", trailer=b""):
         b"<</Type /Catalog /Pages 2 0 R %s>>" % catalog,
         b"<</Type /Pages /Count %d /Kids [%s] /MediaBox [0 0 600 800]>>" % (len(pages), kids),
         b"<</Font <</Plain <</Subtype /Type1 /BaseFont /Helvetica /Encoding /WinAnsiEncoding>>"
+        b" /Arabic <</Subtype /Type1 /BaseFont /Helvetica /Encoding <</Differences [97 /uni0627]>>>>"
         b" /Nameless 7 0 R>> /XObject <</Scan 5 0 R /Logo 6 0 R>>>>",
         b"<</Subtype /Widget /FT /Tx /T (Town) /V (Oslo) /Rect [0 0 99 20]>>",
         _stream(bytes(1000 * 1000), grey % (1000, 1000)),
@@ -109,6 +110,7 @@ UNREADABLE = {
     "stamped": (pdf(says("Scanned by a phone") + SCAN), "page 1 is a scan"),
     "outlined": (pdf(says("Typed"), b"0 0 9 9 re f " * 50), "page 2 is a scan"),
     "nameless": (pdf(says("abcdefgh", "Nameless")), "fonts of page 1"),
+    "arabic": (pdf(says("aaaa", "Arabic")), "right to left"),
     "blank": (pdf(b""), "no text"),
     "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
     "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
@@ -124,6 +126,19 @@ def test_a_file_whose_text_cannot_be_had_is_refused_by_name(front, kind):
     with pytest.raises(anthropic.BadRequestError, match=rf"Could not process PDF .*content\[1\].*{why}"):
         read(front, pdf(says("Fine")), file)
     assert not front.gateway.queries
+
+
+def test_a_few_right_to_left_letters_are_marked(front):
+    assert read(front, pdf(says("Their first letter, four times, is ") + says("aaaa", "Arabic"))).endswith(
+        "may be out of order]"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a PDF's structure has no checksum")
+def test_damage_to_a_file_s_structure_loses_no_text_unnoticed(front):
+    file = pdf(says("One"), says("Two")).replace(b"/Contents 11", b"/Cont#nts 11")
+    reply = front.send("/hearthnet/text", file)
+    assert reply.status == 400 or "Two" in json.load(reply)["text"]
 
 
 def test_text_is_bounded_in_one_file_and_over_all(front, monkeypatch):

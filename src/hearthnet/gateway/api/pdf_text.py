@@ -9,6 +9,7 @@ import json
 import os
 import re
 import sys
+import unicodedata
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -75,12 +76,16 @@ def _text(page: pypdfium2.PdfPage, number: int) -> str:
     text = spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace").replace("\r\n", "\n").strip()
     if text.count(_UNKNOWN) > _UNKNOWN_SHARE * len(text):
         raise _Refused(f"the fonts of page {number} don't say what their letters are. Run OCR on it first.")
+    backwards = sum(unicodedata.bidirectional(each) in ("R", "AL") for each in text)
+    if backwards > _UNKNOWN_SHARE * len(text):  # PDFium reverses some such words, and the order of others.
+        raise _Refused(f"page {number} is written from right to left, which is not read reliably.")
     drawn = list(page.get_objects([raw.FPDF_PAGEOBJ_IMAGE, raw.FPDF_PAGEOBJ_PATH]))
     sizes = [each.get_px_size() for each in drawn if each.type == raw.FPDF_PAGEOBJ_IMAGE]
     scanned = len(text) < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
     if scanned or (not text and (sizes or len(drawn) > _FEW_SHAPES)):
         raise _Refused(f"page {number} is a scan or a picture. Run OCR on it, or leave that page out.")
-    return "\n".join(filter(None, (text, *_notes(page), "[Pictures are left out]" * bool(sizes))))
+    marks = {"[Pictures are left out]": sizes, "[Right-to-left words may be out of order]": backwards}
+    return "\n".join((text, *_notes(page), *(mark for mark in marks if marks[mark])))
 
 
 def _character(letters: object, at: int) -> str:

@@ -1,0 +1,89 @@
+# Documents and long readings
+
+**Problem.** Testers, who were models, used 0.6.0 (commit `25a1af8b`) as people would. PDFs were refused. The terminal showed nothing for 75 s while a real model read 3,280 tokens, and the page said only "answering…".
+Several apps stopped at a refusal. All figures here are from two shared cores of a busy AMD EPYC, with the stand-in.
+
+## Which library
+
+| Seconds for the text of | 17 pages | 36 pages | 300 pages, 900,000 characters |
+|---|---|---|---|
+| pdfminer.six | 0.90 | 1.84 | Not run |
+| pypdf | 0.26 | 0.59 | 1.30 |
+| **PDFium, by pypdfium2** | 0.04 | 0.08 | 0.52 |
+
+Their counts of words agreed within 1%. PDFium also says which characters a font leaves unnamed. Asking that of each character makes it about six times slower, and so no faster than pypdf.
+We pay that, since such a character otherwise comes out as some other letter.
+
+## Where it runs
+
+A thread can't be stopped, and a small file can take a parser any time or memory. So each file gets a process, with limits that the kernel keeps, a low priority, and pipes for its input and output.
+Traced on one file, it opened nothing for writing. It is no sandbox. Parsers of requests can't wait, so a body is parsed once to find its PDFs, and again with their texts. Texts are kept, since clients resend a file with every turn.
+
+These are whole requests by the `anthropic` client, and by `openai`'s chat completions and responses, on a test network whose hosts answer at once.
+
+| File | First time, s | Again, s |
+|---|---|---|
+| 1 page | 0.22, 0.20, 0.43 | 0.02 |
+| 17 pages, 8,500 tokens | 0.38, 0.36, 0.39 | 0.09, 0.03, 0.03 |
+| 36 pages, 17,900 tokens | 0.69, 0.49, 0.50 | 0.04, 0.05, 0.04 |
+| 300 pages, refused as over the context | 3.2 each | 0.04, 0.03, 0.03 |
+
+`experiments/lateness.py instant PDFs` sends 30 such requests at once, beside a small query every 50 ms. No query was late in any of these runs.
+
+| Load | Latest ending against its deadline, s | Longest wait for a page, s |
+|---|---|---|
+| A file that would take minutes | +0.01, +0.01, +0.02 | 0.17, 0.20, 0.12 |
+| Files of 3 MB, first parsed in the loop | +0.17, +0.19, +0.14 | 0.51, 0.50, 0.47 |
+| **... parsed aside, as are all bodies of 1 MiB** | -0.11, -0.02, -0.06 | 0.27, 0.32, 0.30 |
+
+So the cost was our own decoding of base64, and not the PDF. For that reason bodies stay at 4 MiB. A larger file goes as it is to `/hearthnet/text`, which the page and the terminal use.
+Files take turns, so one that is slow holds up other PDFs for its 10 s of processor time.
+
+## All of its meaning, or a refusal
+
+We expected a library to fail on what it can't read. It seldom does.
+
+| File | PDFium by itself | Now |
+|---|---|---|
+| A scan, or letters drawn as outlines | An empty page, or only a stamp | Refused, with the page's number. So is a cover that is a photograph with a title |
+| A filled form, or comments | Not in the page's text | Added after it |
+| A picture beside text | Nothing | Marked. To refuse it would refuse every letterhead |
+| 16 random bytes overwritten, 100 times in a real file | 9 refused, 70 unchanged, and **21 with other text** | We check the streams' checksums: 96 refused, and 4 with other text |
+| Arabic, printed by Chromium | Two words of three spelt backwards | Refused. A few such words are marked |
+| Hebrew, likewise | Right by itself, and in reverse order within an English line | The same |
+
+The last four of the hundred are open. A PDF's structure has no checksum, and an encrypted file's streams are not checked.
+
+## Long readings
+
+A stream's status waits for its first text, so that a refusal gets a real one. Until then its client has no `id` to ask after.
+
+| Option | Why not |
+|---|---|
+| Send the status at once, and then comments or events | Refusals would lose their status, and clients their retries |
+| Hosts sign how much they have read | More frames on every long query, and still only a claim |
+| **The client names its query in a header, and asks after it** | Chosen. No stream changes, and nothing more leaves the machine |
+
+A host already names its wait. That is shown as the host's, and cut to the time for which it would be waited for. The seconds spent are the gateway's own. Stand-in hosts named 9 s for 8,535 tokens, and text began at about 9 s.
+How close real hosts come was not measured here.
+
+## Apps and pages
+
+| Fault | Cause, and the rest of its kind |
+|---|---|
+| `pull_of_a_listed_model_is_refused` | All of Ollama's management was refused alike. `show` also didn't know the embedding model |
+| `openrouters_fields_are_refused` | Three parsers each read their own spelling of thinking. One function now reads all spellings for all four APIs, with budgets and `exclude` |
+| `/api/show` lacked `thinking` | A model's record named its marks only if they were unusual. `calibrate` now always does. An older record of a model that uses `<think>` still doesn't say |
+| The role `User` | Ollama folds a role's case |
+| A body in zstd | aiohttp fails before any handler if a decoder's library is missing. So it did for Brotli |
+| A failure out of view on a phone | The header's cause and the returned question could each take all the room. At 320 by 568 and on its side too |
+| A frozen host's page looked alive | It showed a failure by reloading, which waits for ever on a frozen node |
+| Text came in pairs | A frame's first half left at once, and its second on the gateway's shared tick, at any phase. That beat is now four times as fine |
+
+In three streams each, the `openai` client's gaps were 33 and 367, 140 and 260, and 187 and 213 ms before. They are now 195 and 205, 193 and 207, and 164 and 236.
+A busy gateway may wake 20 times a second for text, where it woke 5 times. That cost was not measured.
+
+## Two scripts that fail are no bugs
+
+- `own_system_prompt_is_read_for_every_chat` needs its argument. With `gateway.cache=own`, later chats hit 5,952 of about 6,000 tokens. The default doesn't link a user's chats.
+- `one_picture_ends_a_conversation_for_good` asks for a note in an old picture's place, which [was decided against](the-apps-people-have.md#pictures).

@@ -74,6 +74,44 @@ One mark, from when a prompt is taken to have found another host, now serves for
 | Audits never interrupt a reading | Within 0.12 s of nothing, in four comparisons. It would let a flood make jurors late |
 | A declined prompt's worth fades over a second | A race's loser then outlasted the end of a live conversation |
 
+## When every host is a slot
+
+Wider slots took these texts past half of the hosts, and so into the draw of unlisted prompts, where fast hosts count less. That sent six long conversations in seven to middling hosts.
+It also raised the share of colluders who claim a middling speed from 20% to 23% (computed). So no speed counts in that lot either, and boasters get the same 20% as at any slots.
+Its own gain was not timed.
+
+## Where that leaves it
+
+These compare `06cc766c` with `3d4dab6c`, which also has the wider slots and the hedges. Seeds 7621 to 7623 were not tuned on. The networks were aged for 90 minutes, and the target is 1.2 s.
+
+| Simulated: before, after | p99 | Conversations that colluders read, % | Prefill, s | What is left of the slowest hundredth |
+|---|---|---|---|---|
+| Agents | 2.67, 0.82 | 22.7, 17.9 | 0.36, 0.31 | Waited 66%, unlisted 23% |
+| Private documents | 1.26, 0.77 | 20.3, 18.2 | 0.93, 0.78 | Waited 68%, evicted 20% |
+| Retrieval | 2.04, 1.13 | 22.7, 20.3 | 0.86, 0.76 | Waited 57%, evicted 20% |
+| Documents | 2.34, **1.68** | 23.2, 18.8 | 0.85, 0.70 | Unlisted 80% |
+| Mooncake | 5.04, **4.18** | 24.4, 23.5 | 3.62, 2.79 | Evicted 83% |
+
+- A rare document counts as cached once anyone has sent it, but [the sharing lot](sharing-by-lot.md) keeps it unlisted. Only fast hosts could read it sooner, and boasters would get those prompts.
+- Mooncake's users return after minutes to 12,000 tokens. In the study, only eight times the main memory helped. Its readers rose from 1.35 to 1.42.
+- A run lasts under four minutes, so few long pauses end within it. Over hours, evictions would weigh more.
+
+On real processes, 0.6.0 and the new code ran side by side: 40 hosts with `peak-ram`, aged for an hour, on five cores that other work shared. The load ran up to 0.25 s late at p99. No answer failed or was wrong.
+A run has 1,000 to 1,500 queries, so its p99 is rough.
+
+| p99 | Seed | 0.6.0 | `bc12245f` |
+|---|---|---|---|
+| Agents | 7611 | 1.39 | 1.20, run apart. **1.65** at `866597ad` |
+| Agents | 7613 | 2.80 | 0.72 |
+| Private documents | 7612 | 1.75 | 1.12 |
+
+The 1.65 was queues at hosts. That commit lacked the even draw and a mend to the benchmark's ageing, but which gateways draw the lot also differs between runs, and we did not tell these apart.
+The 1.20 was mostly shared text that was read again.
+
+**The peak without main memory gains nothing from this page.** Its evictions are [want of room](eviction-beside-pins.md): with main memory the same seeds had 0.65 s against 0.95, so a target of 0.7 allows almost none.
+
+A real host with a graphics card kept only eight contexts in all, which is 65,536 tokens by default, where `peak-ram` has 148,000. Main memory now makes that up to 150,000.
+
 ## A call's wait for its jurors
 
 **The target of 4 s is missed, and nothing changed.** Whole nodes had 7.3 and 7.9 s (`experiments/audits/held.py`, 50 hosts, seeds 1 and 2, commit `06cc766c`). Most of the slowest were first steps of 2,500 to 5,500 tokens

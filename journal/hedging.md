@@ -1,3 +1,71 @@
 # One rule for hedging
 
-A query's first token has one due time, which the gateway works out alone. [The manual](../docs/routing.md#hedges) has the rule.
+## The problem
+
+[Races](races.md) began only after a decline or a failure, by a table of five rows, and one slot was believed that it lacked its pin. So a staller could
+[name a long reading](bugs/a-staller-feigns-a-lost-pin.md), get the query back alone, and hold it for all that time: p99 was 3.2 s. One that simply accepted had 0.9 s before anyone else was asked.
+
+An earlier prototype asked two more hosts 0.35 s after the expected reading. On real processes it took hagglers' p99 from 2.0 to 1.3 s, but on gateways short of CPU it took honest hosts' from 0.7 to 1.1 s up to 1.1 to 4.0.
+
+## The design
+
+[A first token has one due time](../docs/routing.md#hedges), which the gateway works out from the roster and the prompt. Declines can't put it off.
+
+- **It runs in responsive time,** from when the request left. The prototype's ran by the clock, so each hold-up of the gateway bought two more uploads, which held it up further.
+  The retry budget can't stop that, since each light gateway has ten to spend. `test_a_gateways_own_lag_brings_no_rivals` shows the first half of this. We did not run starved real processes.
+- **A silent host is hedged only after an entry has echoed.** If the echo is late, the trouble is our link or the relays.
+- **A request that was sent again gets one more round trip.** Among lying relays a tenth of honest attempts take over 0.45 s, and a new reader is the wrong cure for a lost share.
+- **An overtaken host is heard out** until its first token. Our first version cancelled it, so no staller was ever late, remembered or probed. An existing test caught that.
+
+## Results
+
+All are **simulated** by `lab routesim`: 80 hosts, aged, `peak-ram`, seeds 11 to 15 pooled, which nothing was tuned on. Each cell is `5e7ad0c9`, and then that with only this change. The cheats began after the ageing.
+"Further" is the share of conversations that a colluder read although their first host was honest. It is what routing adds to the lot's 14 to 19%, and far less noisy than the sum.
+
+| | p99, s | Readers | Further, % | Prefill, s a query |
+|---|---|---|---|---|
+| Honest | 0.63, 0.62 | 1.01, 1.01 | 0.7, 0.8 | 0.119, 0.117 |
+| `modest` | 0.72, 0.70 | 1.02, 1.02 | 0.5, 0.6 | 0.129, 0.124 |
+| `lie` | 0.71, 0.70 | 1.03, 1.04 | 1.8, 2.3 | 0.129, 0.132 |
+| `modest+lull` | 3.17, **0.95** | 1.12, 1.12 | 0.7, 0.7 | 0.138, 0.127 |
+| `modest+haggle` | 1.30, **0.98** | 1.11, 1.12 | 0.6, 0.7 | 0.125, 0.119 |
+| `betray` | 1.43, **1.17** | 1.09, 1.09 | 2.0, 2.4 | 0.131, 0.132 |
+| `ambush`, timed for each version | 1.44, **1.23** (worst seed 1.52) | 1.07, 1.08 | 2.2, 2.3 | 0.128, 0.132 |
+| A tenth of the hosts die | 1.27, 1.22 | 1.05, 1.06 | 1.7, 2.0 | 0.138, 0.136 |
+| `modest`, with `peak` | 0.93, 0.92 | 1.03, 1.06 | 0.7, 0.9 | 0.160, 0.163 |
+| ... on a new network | 2.86, 2.78 | 1.18, 1.21 | 2.9, **4.2** | 0.445, 0.443 |
+| ... with `spoil` | 3.61, 3.34 | 1.35, 1.69 | 9.5, **16.3** | 0.747, 0.812 |
+
+On 20 hosts with `modest`, 91.6% and 91.0% of queries completed at three times the load, and 25.0% and 25.4% at ten times. The median at three times was 4.1 and 4.2 s.
+
+On real processes there is no comparison yet.
+
+## What stands in the way
+
+- **Colluders read a little more, and under junk much more.** With every pin spoilt they read 35% of conversations, where they read 27%. A hedge that ignores a named reading must ask a second host whenever a slot lacks its pin.
+  The cure is pins that junk can't take.
+- **A staller can hide in the honest tail.** To hedge only one honest query in a hundred, the gateway must wait for the honest p99. What follows is a round trip, and a cold reading of the conversation's own text.
+- **Dead homes are the same.** The slowest were left after 0.4 to 0.5 s, and then needed 0.5 to 1.8 s for that reading. Calm's p99 + 0.3 s would take a second copy of each conversation, and so a second reader.
+- **The honest tail is no hedge's.** It is mostly first turns with 300 to 450 uncached tokens on slow hosts, often after a door has turned them away, and unlisted texts.
+- **A host that gives one token and stops** (`drip`) has the 8 s that any stream may pause for. We did not measure it.
+
+## What else we tried
+
+Seeds 1 to 5, on drafts such as `experiments/routing/hedge-options.patch`. Gaps under 0.1 s are noise.
+
+| Option | Gain | Why not |
+|---|---|---|
+| Three rivals at once, and 0.1 s sooner | `betray` 1.03 s, against 1.15 with two | Each needless hedge has three readers |
+| Two rivals, 0.1 s sooner | `betray` 1.15 s, against 1.27 | `lie` reads 3.5% further, against 2.7 |
+| Rivals only by lot | `lie` reads 3.1% further, against 3.5 | `betray` 1.33 s, against 1.15 |
+| The same hedge without a listed text | | A new network has 1.5 to 1.6 readers, and colluders read 30 to 32%, not 23% |
+| A clock for each host, and none for the query | | `ambush` 1.50 s, against 1.17 |
+| Spares by lot after any decline | | `ambush` 1.63 s, against 1.50 |
+| No rule at all for pins | | With `spoil`, colluders read 50% |
+| Doors turn a listed text away only from swamped slots | Honest 0.64 s, against 0.66 | The busiest host has 2.2 times the mean, not 2.0 |
+| ... and a first host may be only 0.15 s slower than the median | Honest 0.60 s | 2.4 times the mean, and hosts that deny being slow get more |
+
+## Wrong guesses
+
+- We meant to delete every rule about pins, and to treat listed and unlisted prompts alike. Each cost too many readers, so a smaller form of both stays.
+- A query left its text's slots after a door and any decline, so one haggler could make it read the whole text. That now takes a named queue.

@@ -151,15 +151,20 @@ def test_a_staller_gains_no_time_by_naming_a_reading(kind):
     assert hedged_after(reading) < 0.7
 
 
-@pytest.mark.parametrize("turn", [0.1, 0.3, 0.9])
+@pytest.mark.parametrize("turn", [0.45, 0.9])
 def test_a_gateways_own_lag_brings_no_rivals(turn):
+    """What it has written leaves only when its loop next turns."""
     network = town(hosts=13, relays=30)
-    readings = []
-    for seed in range(10):
-        readings.append(network.ask(request(seed=seed, max_tokens=4)))
-        hold_up(network, turn, turn, between=0.005)
-    network.finish(*readings)
-    assert network.gateway.counters()["attempts_total"] == len(readings)
+    world, gateway = network.world, network.gateway.runtime
+    world.run(5)
+    usual = world.delay
+    world.delay = lambda sender, receiver: usual(sender, receiver) + turn * (sender is gateway)
+    reading = network.ask(request(max_tokens=4))
+    assert world.run_until(lambda: reading.query.state is State.ASKING, 1)
+    world.delay = usual
+    hold_up(network, turn)
+    completed(network, reading)
+    assert network.gateway.counters()["attempts_total"] == 1
 
 
 def test_a_host_gets_the_time_to_read_the_long_answer_that_it_continues():

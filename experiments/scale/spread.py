@@ -167,12 +167,14 @@ class City(Cluster):
         self.world.run(0.5)
 
     def doors(self):
-        """Each juror hands its finding to two relays of its own."""
+        """Each juror hands its finding to two honest relays, and again twice, as a `Courier` does."""
         live = [node.ledger for node in self.relays if node.ledger and node.id not in self.colluders]
 
-        def submit(finding):
+        def submit(finding, rounds=3):
             for ledger in self.random.sample(live, 2):
                 ledger.submit(finding)
+            if rounds > 1:
+                self.world.at(self.world.time + 6, partial(submit, finding, rounds - 1))
 
         return SimpleNamespace(ledger=SimpleNamespace(roster=live[0].roster, submit=submit))
 

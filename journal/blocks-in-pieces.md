@@ -30,8 +30,39 @@ Each seat sends first to the seat after it. In one order for all, the last seats
 
 ## Results
 
-`experiments/scale/spread.py` gives them.
+`experiments/scale/spread.py` runs every relay's real ledger in virtual time, with padded blocks of 36 to 84 KB at
+30,000 hosts. It charges each uplink for all messages, their headers, followers and CPU time. 15% of the relays garble
+pieces, feed no one and vote only for each other. Each row is one run of one or two minutes, tuned on other seeds.
 
+| Hosts, Mbit/s | Relays, seats | Design | Blocks a minute | Longest gap, s | Slowest ban, s | A seat's Mbit/s |
+|---|---|---|---|---|---|---|
+| 3,000, 3 | 300, 151 | Whole proposals | 0 | | | |
+| | | Hashes | 30.0 | 2.5 | 10 | 0.12 |
+| | | **Pieces**, three runs | 30.0, 30.0, 29 | 2.1, 2.1, 3.6 | 8, 10, 10 | 0.36 |
+| 30,000, 10 | 755, 151 | Hashes | 0 | | | |
+| | 3,000, 253 | **Pieces** | 30 | 2.2 | 18.5 | 2.2 |
+| | 3,000, 151 | ... with two turns of an epoch | 26.7 | 6.3 | [Unfinished](#what-went-wrong-on-the-way) | |
+| | 620, 31 | Pieces, and seats feed all | 21.7 | 4.4 | Over 100 | 4.9 |
+| | | **Pieces**, and levels | 29.9 | 2.3 | 8.5 | 1.7 |
+| | | ... and colluders never propose | **27.2** | 4.3 | 8.5 | 1.6 |
+| | | ... or propose the largest junk | **27.2** | 4.3 | 12 | 1.9 |
+
+No lease lapsed where blocks were made. With 253 seats, each sends 209 KB of pieces a block, 327 of pages to other
+relays, 20 of acknowledgements, and under 3 of votes, certificates and heartbeats. A relay has a block 1.4 s after its
+date, or 2.1 at p99, and its offers must leave by about 1.9 s. That is the next limit, and the effects' size sets it.
+A turn costs under two blocks, of an epoch's 300.
+
+**Hashes win at the peak, and fail at ten times.** That design is only modelled, by its bytes: each relay offers to
+every seat, and a proposal has 8 bytes for each item. The leader still sends the committee times that, which is 1.1 MB
+for 900 items and 151 seats. And colluders can show their items to the leader alone, who must then send them whole. With
+15% of the items so, it is 3 MB.
+
+**Colluders who waste their turns cost more than the target allows.** Each such turn takes 2.1 s, so 15% of them leave
+about 26 blocks a minute. Making up the time would need blocks under 2 s apart, and offers have no room for that.
+
+`experiments/scale/seats.py` runs real seats on any number of machines. In a rehearsal on four crowded cores, 13 seats
+on 3 Mbit/s made 29.5 blocks a minute for 6,000 hosts, over 40 s. All held leases 7.1 s after a restart. While the crowd
+listed 1,000 texts a block, gaps reached 9 s. It has not run with 151 seats.
 
 ## What went wrong on the way
 
@@ -53,6 +84,10 @@ block of that size can be valid.
 **The first runs measured their own start.** Opening blocks come four times as fast, and we padded each in full. That
 filled the uplinks, heartbeats reported slow links for a minute, and seats voted all to all: 28 blocks a minute. The
 same run never finished a ban, whose findings we had all handed to one relay, with a share of 350 bytes a block.
+
+**A finding that is sent once can be lost at a turn.** In the run with turns, a ban never came. A small run showed the
+same: one finding never reached a block, most likely because its relays were still in the last epoch and dropped it.
+Real jurors send theirs three times. With that, the small run's bans took 12 s at most. The large one was not repeated.
 
 ## The code
 

@@ -32,7 +32,7 @@ Each seat sends first to the seat after it. In one order for all, the last seats
 
 `experiments/scale/spread.py` runs every relay's real ledger in virtual time, with padded blocks of 36 to 84 KB at
 30,000 hosts. It charges each uplink for all messages, their headers, followers and CPU time. 15% of the relays garble
-pieces, feed no one and vote only for each other. Each row is one run of one or two minutes, tuned on other seeds.
+pieces, feed no one and vote only for each other. A run lasts one or two minutes. Its seed is not one that we debugged on.
 
 | Hosts, Mbit/s | Relays, seats | Design | Blocks a minute | Longest gap, s | Slowest ban, s | A seat's Mbit/s |
 |---|---|---|---|---|---|---|
@@ -40,7 +40,7 @@ pieces, feed no one and vote only for each other. Each row is one run of one or 
 | | | Hashes | 30.0 | 2.5 | 10 | 0.12 |
 | | | **Pieces**, three runs | 30.0, 30.0, 29 | 2.1, 2.1, 3.6 | 8, 10, 10 | 0.36 |
 | 30,000, 10 | 755, 151 | Hashes | 0 | | | |
-| | 3,000, 253 | **Pieces** | 30 | 2.2 | 18.5 | 2.2 |
+| | 3,000, 253 | **Pieces**, two runs | 30, 30.0 | 2.2, 2.2 | 18.5, 10 | 2.2, 2.3 |
 | | 3,000, 151 | ... with two turns of an epoch | 26.7 | 6.3 | [Unfinished](#what-went-wrong-on-the-way) | |
 | | 620, 31 | Pieces, and seats feed all | 21.7 | 4.4 | Over 100 | 4.9 |
 | | | **Pieces**, and levels | 29.9 | 2.3 | 8.5 | 1.7 |

@@ -200,6 +200,9 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Long private prompts](long-private-prompts.md) | Spreading mattered most, a cached turn goes first, and no order halves a call's wait for jurors |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [A model worth asking](a-model-worth-asking.md) | Granite 3.3 at 4 bits, a disk limit for judged models, and calibration on every core |
+| [SmolLM3 built in](smollm3.md) | Its template's traps, a cut calibration, how it compares, and why four calibrations stalled each other |
+| [Audits with experts](audits-with-experts.md) | Limits of a model's own, set above what a search reaches and not above honest answers |
+| [Memory that fits](memory-that-fits.md) | Fewer streams for recurrent layers, and only the windows where that holds more |
 | [Real clients on real models](real-clients-on-real-models.md) | On a CPU a few dozen tokens take seconds, so keep the last block and allow for the template |
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |
 | [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |

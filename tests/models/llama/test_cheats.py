@@ -76,6 +76,12 @@ def test_with_wide_tolerances_a_models_own_limits_suspend_what_was_only_doubted_
     assert grades == [Grade.GROSS_SLIP, Grade.DRIFT, Grade.SLIP, Grade.PASS]
 
 
+def test_a_token_that_a_search_has_tipped_past_the_models_own_limit_suspends_no_one():
+    tipped = Evidence()
+    tipped.add(Sample(1, margin=22, spread=1.6), steered=False)
+    assert tipped.grade(WIDE, Limits(18, 0.7)) is tipped.grade(WIDE) is Grade.SLIP
+
+
 def test_a_quiet_model_gets_the_usual_limits_which_a_record_without_any_keeps(model):
     assert Limits.of(model) == Limits(12 * model.tolerances["margin"], 2 * model.tolerances["mean_spread"])
     quiet = {"margin": 0.8, "mean_margin": 0.015, "spread": 0.5, "mean_spread": 0.15}

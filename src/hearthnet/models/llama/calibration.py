@@ -65,7 +65,7 @@ _SAMPLING_KEYS = {
 }
 _BAR = "{l_bar}{bar}| {elapsed} gone, {remaining} left"
 # Or numpy starts a thread for each core in each worker, and llama.cpp's spin while another program has the
-# core of the one that they wait for. See journal/todays-models.md.
+# core of the one that they wait for. See journal/smollm3.md.
 _WORKERS_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "GOMP_SPINCOUNT": "1000"}
 # In a worker, the tokens that each round has read so far.
 _read: "Array[c_longlong]"

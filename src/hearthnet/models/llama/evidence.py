@@ -85,7 +85,7 @@ class Limits(Struct, frozen=True):
     """Beyond these, one answer suspends its host. Experts widen the tolerances, but not a cheat's errors."""
 
     blunder: float
-    """The margin of one token."""
+    """The margin of one token whose fingerprint is right. With any other, the usual limit holds too."""
     drift: float
     """The median spread of a varied answer."""
 
@@ -202,7 +202,12 @@ class Evidence:
         wrong = {each.id for each in self.unsteered if is_wrong(each, tolerances)}
         if len(wrong) >= WRONG_TOKENS and not self.forced:
             return Grade.DRIFT
-        blunder = self.unexcused_delay or self.unexcused_margin > limits.blunder
+        # A search can tip a model with experts almost that far, but the fingerprint then shows it.
+        blunder = self.unexcused_delay or any(
+            limits.blunder < margin <= self.unexcused_margin
+            and (margin > usual.blunder or spread <= tolerances["mean_spread"])
+            for _, margin, spread in self.unsteered
+        )
         if self.proof(tolerances) > 1:
             return Grade.GROSS_SLIP if blunder else Grade.SLIP
         if blunder:

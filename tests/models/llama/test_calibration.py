@@ -13,7 +13,7 @@ from hearthnet.models.llama.evidence import Limits
 from hearthnet.models.llama.template_check import check_template
 from hearthnet.models.llama.trials import Machine, Round
 from hearthnet.models.sampling import Sampling, defaults_of
-from hearthnet.models.text import marks_of
+from hearthnet.models.text import marks_of, thinks
 from tests.models.llama import tiny
 from tests.models.llama.test_templates import MAY_REFUSE, REAL, vocabulary_of
 
@@ -43,6 +43,21 @@ def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_wei
     assert Sampling(**defaults_of(model)) == Sampling(temperature=0.6, top_k=0, repetition_penalty=1.05)
     assert marks_of(model) == ("[THINK]", "[/THINK]")
     assert main(["self-test", "--model", str(out), "--weights", str(tmp_path), "--threads", "1"]) == 0
+
+
+@pytest.mark.parametrize("marks", ["", "<think></think>"])
+def test_a_model_s_record_says_whether_it_thinks(tmp_path, monkeypatch, marks):
+    class Described(Exception):
+        pass
+
+    def describe(**fields):
+        raise Described(Model(**fields))
+
+    monkeypatch.setattr(calibration, "Model", describe)
+    template = tiny.TURNS + "{{ '" + marks + "' if enable_thinking is false }}" if marks else tiny.TURNS
+    with pytest.raises(Described) as caught:
+        calibration.calibrate(str(tiny.make(tmp_path, template=template)[1]), "tiny", None, 128, 1)
+    assert thinks(caught.value.args[0]) == bool(marks)
 
 
 @pytest.mark.parametrize(

@@ -97,16 +97,17 @@ These compare `06cc766c` with `3d4dab6c`, which also has the wider slots and the
 - A run lasts under four minutes, so few long pauses end within it. Over hours, evictions would weigh more.
 
 On real processes, 0.6.0 and the new code ran side by side: 40 hosts with `peak-ram`, aged for an hour, on five cores that other work shared. The load ran up to 0.25 s late at p99. No answer failed or was wrong.
-A run has 1,000 to 1,500 queries, so its p99 is rough.
+A run has about 1,000 to 1,500 queries, so its p99 is rough.
 
 | p99 | Seed | 0.6.0 | `bc12245f` |
 |---|---|---|---|
 | Agents | 7611 | 1.39 | 1.20, run apart. **1.65** at `866597ad` |
 | Agents | 7613 | 2.80 | 0.72 |
 | Private documents | 7612 | 1.75 | 1.12 |
+| Documents | 7614 | 2.43 | 1.19 |
 
 The 1.65 was queues at hosts. That commit lacked the even draw and a mend to the benchmark's ageing, but which gateways draw the lot also differs between runs, and we did not tell these apart.
-The 1.20 was mostly shared text that was read again.
+The 1.20 and the 1.19 were mostly shared text that was read again. Prefill fell by 5 to 23%, and readers fell too. In the agents' runs audits took 0.10 to 0.12 s a query, against 0.07 to 0.08, from about 35 samples each.
 
 **The peak without main memory gains nothing from this page.** Its evictions are [want of room](eviction-beside-pins.md): with main memory the same seeds had 0.65 s against 0.95, so a target of 0.7 allows almost none.
 

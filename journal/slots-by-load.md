@@ -33,8 +33,23 @@ These are the agents of `experiments/routing/long_prompts.py`, on 40 hosts with 
 | ... 0.3, and all hosts are slots from a quarter on | 1.43 | 3.2 | 21% | |
 | A turn counts 1 more for each 8,000 tokens of its own | 1.21 | 3.1 | 19% | 0.99, 521 |
 | ... for each 5,000 | 1.35 | 3.2 | 19% | |
-| **By the square of its tokens, and every turn that is near another gateway's earns a slot** | 1.10 | 2.9 | 21% | 524 slots |
+| **By the square of its tokens, and every turn that is near another gateway's earns a slot** | 1.10 | 2.9 | 21% | Below |
 | Every host is a slot of every text, as a bound | 0.99 | 2.6 | 18% | |
+
+With [hedges](hedging.md) and the cache's later changes, the rule was then switched off and on:
+
+| | Off | On | 0.6.0's rules (`06cc766c`) |
+|---|---|---|---|
+| The peak: p99, and busiest | 0.95, 2.1 | 0.85, 1.7 | 0.93, 2.0 |
+| ... its slots, and seconds of prefill a query | 429, 0.158 | 535, 0.154 | 431, 0.163 |
+| ... conversations read by colluders who behave | 18.2% | 15.5% | 16.6% |
+| Conversations read by `greedy+hoard+widen`, among 40 hosts, on seeds 5001 to 5009 | 18.7% | **20.3%** | 17.5% |
+| ... seconds of prefill a query | 0.126 | 0.136 | 0.133 |
+
+**So colluders who widen read more than before.** The rule added about 1.6 points on the first three of those seeds, and on the other six. We didn't find out why. Perhaps a text with more slots more often has a colluder among them, who may then widen it.
+Lower weights for the peak's turns would be the first thing to try.
+
+On real processes, 30 hosts with main memory ran once for each, on a busy machine. The peak had 0.82 s over 860 queries, and agents 1.27 s over 546. No answer failed or was wrong.
 
 Higher weights at first gained nothing. A turn used up the other gateway's mark, and few drawn gateways seldom take turns at one slot. So a slot now remembers two gateways.
 The peak wants few slots, since pins take its conversations' room, and agents want many. The square tells them apart: a mean turn of the peak has about 1,200 tokens of its own, and an agent's 8,000.
@@ -53,18 +68,20 @@ so a slot now stays while it would be one of a text a quarter wider. We didn't t
 
 **A vandal.** The rule doesn't look at the bulletin's size, so filling it changes nothing. One who keeps spending the slots' allowances with false claims can still stop a text's widening.
 
-**A flash crowd is still a miss.** With every host a slot from the listing on, it was 2.1, against 2.4 (six seeds). Its 36 s bring about 13 drawn turns, of which four list the text, and each other earns [one slot at most](bugs/a-burst-over-widens-a-text.md).
+**A flash crowd is still a miss.** Among 30 hosts the busiest has 2.4 times the mean, as before (seeds 5001 to 5006). With every host a slot from the listing on, it had 2.1 on other seeds. Letting doors turn a prompt away from its second slot too left 2.4. The crowd's 36 s bring about 13 drawn turns, of which four list the text, and each other earns [one slot at most](bugs/a-burst-over-widens-a-text.md).
 
 ## Unlisted texts
 
 | Option | Result |
 |---|---|
 | Leave 256 bytes of a first message unshared, not 1,024 (`ends`) | **Not taken.** By counting, a stranger finds a code in a drawn user's question of 300 to 1,000 bytes in 9 and 3 trials of 150. Today they find none (`experiments/routing/ends.py`) |
+| Steps of 128 bytes, with the kilobyte kept | 0.62 s against 0.65 with `peak-ram`, which is noise, for four times the hashes |
+| Pass over a slot that would read 0.15 s longer than a median host, not 0.3 | 0.61 s against 0.65, but the busiest host had 2.2, not 1.7 |
 | Send seven sightings in eight to the first counting host | At full size, unlisted first turns fall from 1.2% to 0.7%. But if colluders hoard sightings, they rise from 3.9% to 4.9% (computed) |
 | Counting hosts tell each other | 0.4% (computed). A host that never read a prompt could then test guesses at it |
 | Look under a shorter text's tag too | Documents of 550 to 800 tokens have two tags, by their question's length. That is over half of 80 hosts' unlisted first turns. It would double a stranger's guesses |
 
-**So the sharing lot still blocks a new network's 1.5 s.** After 95 s, 63% of first turns have an unlisted text, and 57% would with one counting host (computed).
+**So the sharing lot still blocks a new network's 1.5 s.** After 95 s, 63% of first turns have an unlisted text, and 57% would with one counting host (computed). Its p99 is 1.99 s (seeds 5001 to 5003), of which tail 86% are unlisted. Only a fast host for each would do better: 0.81 s.
 
 **At ten times the peak** a member could list only one text, so half of the 60,000 had no room. It may now list four, and renew eight. A vandal can then make the bulletin 17 MB, where it was 4.6.
 

@@ -38,7 +38,15 @@ All are **simulated** by `lab routesim`: 80 hosts, aged, `peak-ram`, seeds 11 to
 
 On 20 hosts with `modest`, 91.6% and 91.0% of queries completed at three times the load, and 25.0% and 25.4% at ten times. The median at three times was 4.1 and 4.2 s.
 
-On real processes there is no comparison yet.
+**On real processes there is no comparison yet.** Ours was cut off by a time limit that we had set too short. `experiments/routing/hedges.py` runs it, and needs about five minutes.
+Two single runs of the new code **measured** this, on 40 hosts, two lying relays and five cores of a busy machine. No answer failed or was wrong.
+
+| | Median | p99 | Readers | Conversations that colluders hosted |
+|---|---|---|---|---|
+| `brag`, seed 7401 | 0.23 | 1.08 | 1.06 | 21% |
+| `brag+picky+haggle`, seed 1, on a draft whose returns waited out the expected reading | 0.27 | 1.78 | 1.17 | 13% |
+
+The simulator has 1.02 readers for the first. Its relays don't lie, so it probably understates needless hedges.
 
 ## What stands in the way
 

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from hearthnet.gateway.api import exchange
 from hearthnet.gateway.api.app import MAX_BODY_BYTES
 from hearthnet.gateway.api.chat_request import parse_chat
+from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Message, ToolCall
-from hearthnet.models.text import COMMON_MARKS, WRAPS, Marks
+from hearthnet.models.text import COMMON_MARKS, WRAPS, Marks, thinks
 from hearthnet.models.tool_calls import format_call
 from tests.gateway.api.front import HELLO, LOST, MODEL, complete
 
@@ -154,6 +155,10 @@ def test_a_model_that_thinks_is_shown_to(front, feature):
     models = front.gateway.ledger.roster.models
     models[MODEL] = replace(models[MODEL], features=("tools", feature))
     assert ollama.Client(front.url).show(MODEL).capabilities == ["completion", "tools", "thinking"]
+
+
+def test_the_built_in_models_that_think_are_known_to():
+    assert {name for name, model in BUILT_IN.items() if thinks(model)} == {"granite-3.3-2b", "smollm3-3b"}
 
 
 def test_roles_are_read_in_any_case(front):

@@ -5,12 +5,13 @@ from contextlib import contextmanager
 
 import pytest
 
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.outcome import AuditState, Claim
 from hearthnet.gateway.web import chats
 from hearthnet.ledger.records import Standing, Verdict
 from tests import browsers
 from tests.browsers import ENTER, eventually
 from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
+from tests.gateway.api.test_pdfs import pdf, says
 
 pytestmark = pytest.mark.real
 
@@ -586,3 +587,20 @@ def test_a_key_too_long_for_a_header_is_refused_as_any_wrong_one(tab, open_front
     tab.send("Refresh")
     tab.type("#key", "secret" + ENTER)
     tab.wait_for("#state", "Ready")
+
+
+def test_an_attached_pdf_is_asked_about_and_its_reading_is_shown(tab, front):
+    front.play(read := threading.Event(), HELLO, complete())
+    visit(tab, front)
+    choose = """const [chosen, input] = [new DataTransfer(), document.getElementById("file")];
+    chosen.items.add(new File([new Uint8Array(arguments[0])], "a.pdf"));
+    input.files = chosen.files;
+    input.dispatchEvent(new Event("change"))"""
+    tab.run(choose, list(pdf(says("Green"))))
+    eventually(lambda: "Green" in tab.run("return document.getElementById('prompt').value"))
+    tab.type("#prompt", ENTER)
+    tab.wait_for(f"{LAST} .facts", "asking a host")
+    front.gateway.queries[0].claimed = Claim(75, 3280)
+    tab.wait_for(f"{LAST} .facts", "the host expects 75 s")
+    read.set()
+    tab.wait_for(f"{LAST}.complete .answer", HELLO)

@@ -113,3 +113,8 @@ At `f977e748`, on seed 7405 and 118 machines: one run of 18 minutes and 2,119,24
   Stallers and liars are in this run too. We didn't attribute its tail.
 
 **Not tried:** tool calls, the two checks of privacy, and `outages_refuse`, since the power cut was listed only as one that may stop service. It did stop it: from 20 s after the cut until the relays returned, every query that was sent was refused, but for a few that waited for the return.
+
+## Seats on capped uplinks
+
+**The question.** Blocks [in pieces](blocks-in-pieces.md) keep their pace in virtual time, where no seat takes CPU. Do 151 real seats on uplinks of 10 Mbit/s make 29 blocks a minute for 30,000 hosts, and return from a power cut?
+Each needs a core, so one machine has room for a fifth of them. `experiments/scale/seats.py` on 20 machines of eight cores takes about 45 core-hours.

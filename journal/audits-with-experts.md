@@ -21,7 +21,7 @@ To get past the third, a requester needs a seed whose 16 logits show a quarter o
 it can repeat exactly. It would bring one rationed suspension. A cheat gets past it more easily, by spoiling that one fingerprint, and is then probed as before.
 We chose that side, since no request may count against an honest host.
 
-The spread's tolerance rests on one worst token, 1.53 where the next rounds had under 1. So the limit is never under eight times the spread of unrelated logits, nor under the dense models' 9.6.
+The spread's tolerance rests on one worst token: 1.53, where nine answers in ten stayed under 0.66. So the limit is never under eight times the spread of unrelated logits, nor under the dense models' 9.6.
 
 ## A drift's limit
 
@@ -46,7 +46,7 @@ All honest and crafted answers passed. The tuning runs had 80 more crafted ones 
 In the tuning runs, one loop of 32 failed, by the older rule for three tokens that contradict their right fingerprints. The new limits drop no one, but on a probe.
 
 On a network of ten real hosts, three cheated and answered probes honestly. The OpenAI client asked two at a time, with every answer audited. The early ender was suspended after 197 s, the host with
-six experts after 231, and the looper after 530. None was dropped, no honest host got a verdict, and all 112 answers that the client got were honest hosts'.
+six experts after 231, and the looper after 530. None was dropped, no honest host got a verdict, and all 112 answers that the client got were honest hosts'. That run came before the condition on fingerprints.
 
 ## What is left
 

@@ -46,3 +46,6 @@ the number of sequences alone. Hybrids that also have windows still keep everyth
 ## The check
 
 The tests of the pool now also run on a sliding one. `test_chats_that_share_a_prefix_many_times_as_long_as_all_the_windows_go_on_rightly` is the one that needs the dropping.
+
+The OpenAI client got audited answers from two networks of five hosts. One served a tiny sliding model, which `calibrate` had found by its name in a folder laid out as Ollama's.
+The other had `memory_gb = 2.4`, a context of 32,768 and Qwen's states and vocabulary, but narrow weights, so that one core could run it. No real Ollama was tried.

@@ -9,10 +9,10 @@ The best built-in model had 2B weights, and couldn't think. SmolLM3-3B was the l
 | Trap | What we do |
 |---|---|
 | `</code>` is an added token. Our converter made all such tokens controls, which have no text, so it would have vanished from answers | Only those that the publisher marks special are. The other built-in files have no others, so their digests stay |
-| The template cuts `/think` out of a system prompt wherever it stands, so `src/thinking.py` became `srcing.py`, and turned thinking on | A switch counts only as a word of its own |
+| The template cuts `/think` out of a system prompt wherever it stands, so "app/thinking" became "apping", and turned thinking on | A switch counts only as a word of its own |
 | It lays out tools, but has no field for calls. So it failed [our trial](own-forms-of-call.md), and tools were explained in our words | Such a template lays out the tools, and gets calls and results as text |
 
-With our words it was right on 3 of 6 tool tasks: it made up two results, refused to read a file, and wouldn't name Hamlet's author. With its own layout it is right on 4, and made up none. It still calls a tool for Hamlet,
+With our words it was right on 3 of 6 tool tasks: it made up two results, one after a right call, refused to read a file, and wouldn't name Hamlet's author. With its own layout it is right on 4, and made up none. It still calls a tool for Hamlet,
 and after a second result it repeats the call without its tags. Marking results with `<tool_response>` changed neither. We kept it, so that a result can't pass for the user's words.
 These are the tasks of the comparison, so its score on calls is not from fresh ones.
 
@@ -35,7 +35,7 @@ The checks are strict: both lost marks for a sentence where one word was asked f
 
 ## On a network
 
-Five hosts had one thread each. They served 161 s after the start.
+A build other than the calibration's, without repacked weights, used 38% of the tolerance in its self-test. On the network, five hosts had one thread each. They served 161 s after the start.
 
 | Client | Job | Seconds | Result |
 |---|---|---|---|

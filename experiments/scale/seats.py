@@ -105,8 +105,9 @@ class Seat(Lane):
         address = crowd.stated[key.id].address
         super().__init__(Replica, runtime, crowd.genesis, store, key, address, lambda *_: None)
         ledger = self.ledger
+        handler = SimpleNamespace(on_open=id, on_message=ledger.on_message, on_close=ledger.link_down)
         runtime.listen(
-            address, key, SimpleNamespace(on_open=id, on_message=ledger.on_message, on_close=ledger.link_down)
+            f"0.0.0.0:{address.rpartition(':')[2]}" if args.machines[1:] else address, key, handler
         )
         ledger.chain.build = partial(self.timed, ledger.chain.build)
         ledger.watch(self.on_block)

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from hearthnet.ledger.bulletin import Listing, Widened
 from hearthnet.ledger.deltas import DELTAS, DoorSwapped, Grown, Relisted, expand, shorten
 from hearthnet.ledger.follow import squeeze
-from hearthnet.ledger.follow.messages import MESSAGES
+from hearthnet.ledger.follow.blocks import Step, genesis_head
+from hearthnet.ledger.follow.messages import MESSAGES, Heads
 from hearthnet.ledger.roster import Awaited, Called, EpochSet, Judged, Listed, Rehoused, Rekeyed, Roster
 from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.net.runtime import PeerError
@@ -113,3 +114,19 @@ def test_a_small_message_cannot_inflate_far_and_honest_data_need_not():
     with pytest.raises(PeerError):
         squeeze.inflate(squeeze.deflate(bytes(100_000)), 99_999)
     assert squeeze.inflate(squeeze.deflate(bytes(100_000)), 100_000) == bytes(100_000)
+
+
+def test_a_forged_page_unpacks_to_no_more_than_a_page():
+    """This one took a gateway 4 s and 550 MB."""
+    padding = {2: (squeeze._Strings(b"", Random(1).randbytes(800_000)),)}
+    table = squeeze._Table((1,), b"\1", padding | {1: (squeeze._Others(([],) * 5_000_000),)})
+    head = genesis_head(Rig().genesis)
+    with pytest.raises(PeerError):
+        Heads((Step(head, b""),), None, False, packed=squeeze.deflate(encode(table))).whole(head)
+
+
+@pytest.mark.parametrize(("blocks", "packed"), [(160, True), (400, False)])
+def test_a_full_page_is_packed_and_a_larger_one_goes_plain(blocks, packed):
+    head = genesis_head(Rig().genesis)
+    page = Heads(tuple(Step(head, busy_block(Random(each))) for each in range(blocks)), None, False)
+    assert bool(page.squeezed().packed) is packed and page.squeezed().whole(head) == page.whole(head)

@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import replace as replace_field
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +11,9 @@ from msgspec.structs import replace
 from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.ledgersim.cluster import CheapFollower, Cluster
 from hearthnet.lab.ledgersim.forgery import forge
-from hearthnet.ledger.consensus import chain
-from hearthnet.ledger.follow import archive, checkpoints, disk, leap
-from hearthnet.ledger.follow.leap import PARTS_AHEAD
+from hearthnet.ledger.consensus import chain, feed
+from hearthnet.ledger.follow import archive, checkpoints, disk, leap, squeeze
+from hearthnet.ledger.follow.leap import LEAP_PATIENCE_SECONDS, PARTS_AHEAD
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Follow,
@@ -24,7 +25,6 @@ from hearthnet.ledger.follow.messages import (
     Stamp,
     Verdicts,
 )
-from hearthnet.ledger.follow.tracker import LEAP_PATIENCE_SECONDS
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import Judged
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
@@ -419,3 +419,40 @@ def test_parts_come_while_hand_overs_do_and_a_false_word_of_them_holds_nothing_u
     assert rig.world.run_until(lambda: rig.followers[0].ledger.height, LEAP_PATIENCE_SECONDS)
     assert (kinds.index(Parts) < kinds.index("certified")) is not lies
     assert rig.serves_within(5)
+
+
+def test_a_link_that_lost_requests_for_parts_is_asked_again_while_another_drips(monkeypatch):
+    """A relay drops requests once a link has spent its allowance."""
+    monkeypatch.setattr(chain, "PART_BYTES", 40)
+    rig, times = followed(snapshot_blocks=16).run(80), [0.0]
+    follower, (dripper, honest), lost = rig.followers[0], rig.relays[:2], []
+
+    def meddle(sender, receiver, message):
+        if not isinstance(message, Parts):
+            return message
+        if sender is honest:
+            return message if len(lost) == PARTS_AHEAD else lost.append(message)
+        if sender is dripper:
+            times.append(max(times[-1], rig.world.time) + 0.75 * LEAP_PATIENCE_SECONDS)
+            deliver = partial(follower.ledger.on_message, link_to(dripper), MESSAGES.encode(message))
+            follower.machine.call_later(times[-1] - rig.world.time, deliver)
+        return None
+
+    def link_to(relay):
+        return next(link for link in follower.ledger._courier.links if link.peer == relay.key.id)
+
+    rig.meddle = meddle
+    restart(follower, disk={})
+    assert rig.serves_within(10)
+
+
+def test_a_relay_packs_no_page_that_a_link_has_not_paid_for(monkeypatch):
+    """Packing a full page takes 40 ms, so one link that asked for 16 a second took most of a core."""
+    rig, packed = followed().run(40), []
+    ledger, link = rig.relays[0].ledger, Mock(backlog=0)
+    monkeypatch.setattr(squeeze, "pack", lambda blocks, pack=squeeze.pack: packed.append(1) or pack(blocks))
+    assert ledger._feed.afford(link, feed.LINK_BURST_BYTES - feed.REQUEST_BYTES)
+    ledger._feed.on_request(link, Follow(1, whole=False, wait=False))
+    assert not packed and not link.send.called
+    ledger._feed.on_request(other := Mock(backlog=0), Follow(1, whole=False, wait=False))
+    assert packed and other.send.called

@@ -120,7 +120,7 @@ class Feed:
         # Guard: test_a_returning_relay_shows_no_forfeited_verdict_while_it_dials_a_survivor
         if self._listening.is_set and self._is_old() and not (request.whole or request.forked):
             self._waiting[link] = request
-        elif request.height < self._chain.head.height and (page := self._page(request)):
+        elif request.height < self._chain.head.height and (page := self._page(link, request)):
             self._waiting.pop(link, None)
             self._send(link, page)
         elif request.wait:
@@ -131,12 +131,16 @@ class Feed:
         # Without it: return False
         return self._stopped() and not request.forked
 
-    def _page(self, request: Follow) -> bytes | None:
+    def _page(self, link: Link, request: Follow) -> bytes | None:
         key = (request.height, request.whole)
         if key not in self._pages:
             archive, after = self._chain.archive, request.height
             news = archive.blocks(after) if request.whole else archive.heads(after, self._chain.head.height)
-            news = news.squeezed() if isinstance(news, Heads) else news
+            if isinstance(news, Heads):
+                # Packing is paid for first, since a full page takes 40 ms.
+                if not self.afford(link, sum(len(step.changes) for step in news.steps)):
+                    return None
+                news = news.squeezed()
             reply = replace(news, spare=self._spare()) if news else archive.handovers(after, beyond=after)
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]

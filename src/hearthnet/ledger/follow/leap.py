@@ -25,6 +25,8 @@ from hearthnet.ledger.follow.messages import (
 )
 from hearthnet.net.runtime import Link, PeerError
 
+# A reply to a leap's request may be half a megabyte.
+LEAP_PATIENCE_SECONDS = 2.0
 # Each of a follower's links is asked for so many parts at a time, so that it never idles.
 PARTS_AHEAD = 3
 # No more are fetched on a relay's word. They hold a roster of 60,000 hosts.
@@ -53,6 +55,8 @@ class Leap:
         self._whole = whole
         self.owed = Counter[Link]()
         """How many parts each link has been asked for, and has yet to bring."""
+        self._quiet: dict[Link, tuple[int | None, float]] = {}
+        """How many records each link has brought, and since when it has owed more."""
         self._aim: Manifest | None = None
         """`manifest`, or until then the first that a relay has announced."""
         self._wanted: list[bytes] = []
@@ -67,8 +71,14 @@ class Leap:
     def request(self) -> WantHandovers | WantParts:
         return self._want(self.manifest, PARTS_AT_ONCE) if self.manifest else WantHandovers(self.trusted)
 
-    def top_up(self, link: Link) -> None:
+    def top_up(self, link: Link, now: float) -> None:
         """Only what a link brings is replaced, so each carries as much as it can."""
+        # A relay may have dropped requests, and another that drips would keep us from noticing.
+        received, since = self._quiet.get(link, (None, now))
+        if received != link.received or not self.owed[link]:
+            self._quiet[link] = link.received, now
+        elif now >= since + LEAP_PATIENCE_SECONDS:
+            self._quiet[link], self.owed[link] = (link.received, now), 0
         while self._aim and self.owed[link] < min(PARTS_AHEAD, len(self._wanted)):
             self.owed[link] += 1
             link.send(MESSAGES.encode(self._want(self._aim, 1)))

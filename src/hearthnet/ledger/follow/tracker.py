@@ -15,7 +15,7 @@ from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Head, Manifest, Proof
 from hearthnet.ledger.follow.committee import BLS, Committee, Scheme
 from hearthnet.ledger.follow.history import History, Reader
-from hearthnet.ledger.follow.leap import Leap
+from hearthnet.ledger.follow.leap import LEAP_PATIENCE_SECONDS, Leap
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
     PATIENCE_SECONDS,
@@ -33,8 +33,6 @@ from hearthnet.ledger.view import Watcher
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 
-# A reply to a leap's request may be half a megabyte.
-LEAP_PATIENCE_SECONDS = 2.0
 # The median of this many relays' words, so that one liar neither raises an alarm nor hides one.
 SPARE_REPORTS = 3
 # Their word comes with blocks. After this many requests for the next, it is too old to reassure anyone.

@@ -227,3 +227,15 @@ def test_paths_share_an_operator_only_if_too_few_doors_are_left():
         assert (len(set(operators)) == len(operators)) == enough
         apart += enough
     assert 500 < apart < 1900
+
+
+@pytest.mark.parametrize(("then", "now"), [(3, 30), (90, 30)])
+def test_entries_are_believed_about_a_third_of_the_relays_that_are_listed_now(then, now, monkeypatch):
+    """A list comes with a link's first echo, when a new gateway knows only the founding relays."""
+    network = town(relays=now)
+    client, roster = network.gateway.client, network.gateway.ledger.roster
+    with monkeypatch.context() as earlier:
+        earlier.setattr(roster, "relay_numbers", range(then))
+        for _, link in client.entries.usable():
+            client.on_message(link, cells.avoid([relay.number for relay in roster.numbered.values()][:now]))
+    assert sum(map(client.is_slow, roster.numbered.values())) == now // 3

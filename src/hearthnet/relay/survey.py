@@ -3,6 +3,7 @@
 A gateway asks too seldom to learn that of any relay by itself, and a relay has a link to each.
 """
 
+from array import array
 from itertools import count
 from statistics import median_low
 
@@ -25,9 +26,9 @@ class Survey:
         self._round_trips: dict[Link, list[float]] = {}
         self._echoes: dict[Link, tuple[bytes, float]] = {}
         self._turns = count()
-        self._bad = b""
-        """Packed as in a cell, since each link keeps the list that it was last told."""
-        self._told: dict[Link, bytes] = {}
+        self._bad = array("I")
+        """Packed, since each link keeps the list that it was last told."""
+        self._told: dict[Link, array[int]] = {}
 
     def on_relay_link(self, link: Link) -> None:
         self._round_trips[link] = []
@@ -46,9 +47,9 @@ class Survey:
 
     def tell(self, link: Link) -> None:
         """Bring a gateway up to date. Only those that are asking are worth the bytes."""
-        if (told := self._told.get(link, b"")) != self._bad:
+        if (told := self._told.get(link, array("I"))) != self._bad:
             self._told[link] = self._bad
-            link.send(cells.avoid(cells.read_avoid(told, cells.read_avoid(self._bad))))
+            link.send(cells.avoid({*told} ^ {*self._bad}))
 
     def review(self) -> None:
         """Judge the relays anew, and time those again whose turn it is."""
@@ -62,7 +63,7 @@ class Survey:
         bad.sort(key=lambda relay: relay.id in linked)
         named = bad[: cells.most_avoided(len(self._roster.relay_numbers))]
         if turn := next(self._turns):  # At the first, none has been dialled yet.
-            self._bad = cells.split(cells.avoid([relay.number for relay in named]))[2]
+            self._bad = array("I", sorted(relay.number for relay in named))
         due = list(best)[turn % REVIEWS_A_SWEEP :: REVIEWS_A_SWEEP]
         for link in (*due, *slow[turn % REVIEWS_IF_SLOW :: REVIEWS_IF_SLOW]):
             self._echo(link)

@@ -251,3 +251,43 @@ def test_any_order_of_uses_clocks_and_power_cuts_leaves_a_week_between_the_sides
                 desk.restart()
             desk.wait(lot.choice([0, HOUR, DAY, 6.9 * DAY]))
     assert moves > 100
+
+
+def crowd(size):
+    return [number.to_bytes(32) for number in range(size)]
+
+
+def test_a_large_record_is_written_once_for_many_newcomers_and_none_reads_before():
+    desk, hosts, writes = Desk(), crowd(30_500), []
+    desk.sides.clear(hosts[:30_000])
+    desk.wait(1).sides.watchers.append(lambda: writes.append(set(desk.sides.record.cleared)))
+    for count in range(30_010, 30_501, 10):
+        desk.sides.note_read(hosts[count - 30_000])
+        desk.sides.clear(hosts[count - 30_000 : count], urgent=False)
+        desk.wait(11).review()
+        assert not desk.sides.may_read(hosts[count - 30_001])
+        assert desk.sides.may_read(hosts[count - 1]) == bool(writes and hosts[count - 1] in writes[-1])
+    assert 1 <= len(writes) <= 2 and desk.wait(300).review().sides.may_read(hosts[-1])
+
+
+def test_a_large_record_is_written_at_once_for_a_dial_or_an_urgent_reader():
+    desk = Desk()
+    desk.sides.clear(crowd(1000))
+    assert desk.wait(1).dials(ANN)
+    desk.sides.clear([*crowd(1000), BOB], urgent=True)
+    assert desk.wait(1).sides.may_read(BOB)
+
+
+def test_one_who_read_and_left_while_a_write_was_put_off_is_a_reader_after_a_crash():
+    desk = Desk()
+    desk.sides.clear([*crowd(1000), ANN])
+    desk.wait(1).sides.note_read(ANN)
+    desk.sides.clear(crowd(1000), urgent=False)
+    assert not desk.wait(1).restart().dials(ANN)
+
+
+def test_one_who_left_and_returned_while_a_write_was_put_off_reads_again():
+    desk = Desk()
+    for hosts in [*crowd(1000), ANN], crowd(1000), [*crowd(1000), ANN]:
+        desk.wait(1).sides.clear(hosts, urgent=False)
+    assert desk.wait(300).review().sides.may_read(ANN)

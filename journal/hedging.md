@@ -16,6 +16,8 @@ An earlier prototype asked two more hosts 0.35 s after the expected reading. On 
 - **A silent host is hedged only after an entry has echoed.** If the echo is late, the trouble is our link or the relays.
 - **A request that was sent again gets one more round trip.** Among lying relays a tenth of honest attempts take over 0.45 s, and a new reader is the wrong cure for a lost share.
 - **An overtaken host is heard out** until its first token. Our first version cancelled it, so no staller was ever late, remembered or probed. An existing test caught that.
+- **Loaded networks need more slack.** The first version broke three tests of overload on whole nodes, which the routing simulator had not shown. So a prompt without a listed text gets 0.2 s more, and one named queue stops its hedges.
+  An answer that needs jurors hedges only after a failure, so a haggler can hold a tool call for the wait that it names. **The figures below are from before these three changes.**
 
 ## Results
 

@@ -80,6 +80,10 @@ def test_a_token_that_a_search_has_tipped_past_the_models_own_limit_suspends_no_
     tipped = Evidence()
     tipped.add(Sample(1, margin=22, spread=1.6), steered=False)
     assert tipped.grade(WIDE, Limits(18, 0.7)) is tipped.grade(WIDE) is Grade.SLIP
+    # Nor does it lend its place to a token that comes after a steered one.
+    tipped.add(Sample(2, margin=0, spread=0), steered=True)
+    tipped.add(Sample(3, margin=20, spread=0.2), steered=False)
+    assert tipped.grade(WIDE, Limits(18, 0.7)) is Grade.SLIP
 
 
 def test_a_quiet_model_gets_the_usual_limits_which_a_record_without_any_keeps(model):

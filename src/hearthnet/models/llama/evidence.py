@@ -126,8 +126,8 @@ class Evidence:
     spreads: list[float] = field(default_factory=list)
     unsteered: list[Sample] = field(default_factory=list)
     """The tokens that the model chose freely, in varied text."""
-    unexcused_margin: float = 0.0
-    """The worst before the first token that was steered."""
+    unexcused: int = 0
+    """How many of those came before the first token that was steered."""
     unexcused_delay: bool = False
     """Whether the grammar used up a juror's time, though the answer has no mark."""
     blanks: int = 0
@@ -150,7 +150,11 @@ class Evidence:
         if not steered:
             self.unsteered.append(sample)
         if len(self.unsteered) == len(self.margins):
-            self.unexcused_margin = max(self.unexcused_margin, sample.margin)
+            self.unexcused += 1
+
+    @property
+    def unexcused_margin(self) -> float:
+        return max((each.margin for each in self.unsteered[: self.unexcused]), default=0.0)
 
     def measures(self) -> dict[str, float]:
         """The means are shrunk for short answers, whose noise has had no chance to average out."""
@@ -204,9 +208,8 @@ class Evidence:
             return Grade.DRIFT
         # A search can tip a model with experts almost that far, but the fingerprint then shows it.
         blunder = self.unexcused_delay or any(
-            limits.blunder < margin <= self.unexcused_margin
-            and (margin > usual.blunder or spread <= tolerances["mean_spread"])
-            for _, margin, spread in self.unsteered
+            margin > limits.blunder and (margin > usual.blunder or spread <= tolerances["mean_spread"])
+            for _, margin, spread in self.unsteered[: self.unexcused]
         )
         if self.proof(tolerances) > 1:
             return Grade.GROSS_SLIP if blunder else Grade.SLIP

@@ -4,23 +4,29 @@ import json
 from itertools import pairwise
 from math import exp
 from random import Random
+from sys import getsizeof
 
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.audit.scoring import bytes_to_keep
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.logprobs import Logprobs
 from hearthnet.gateway.outcome import AuditState, Completion, Options
 from hearthnet.ledger.records import Standing
-from hearthnet.models.engine import Finish, Token
+from hearthnet.models.ending import MAX_LOGPROBS_BYTES, Ending
+from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.odds import MAX_TOP, Candidate, Odds, to_logprob
-from hearthnet.models.request import MAX_LOGPROBS, RequestError
+from hearthnet.models.request import MAX_ANSWER_TOKENS, MAX_REQUEST_BYTES, RequestError
 from hearthnet.models.standin import STANDIN, reference
 from hearthnet.models.text import WRAPS, Marks
 from hearthnet.net.runtime import PeerError
+from hearthnet.net.wire import encode
+from hearthnet.overlay.client.attempt import FRAME_ROOM_BYTES, MAX_TRANSCRIPT_BYTES
 from hearthnet.overlay.wire.packing import Packing
+from hearthnet.overlay.wire.transcript import Terms, Transcript
 from tests.gateway.rig import TOOL, cheat, completed, request, route_to, tool_request, town, under_way
 
 CALL = '<tool_call>{"name":"look","arguments":{"at":"The end"}}</tool_call>'
@@ -144,8 +150,30 @@ def test_a_host_that_invents_them_is_dropped_and_a_checked_answer_has_none_of_it
     assert network.world.run_until(lambda: ledger.roster.nodes[liar].standing is Standing.DROPPED, 30)
 
 
+@pytest.mark.parametrize("count", [0, 1, MAX_TOP])
+@pytest.mark.parametrize("length", [1, 81])
+def test_no_prompt_makes_an_honest_answer_overrun_its_transcript(count, length):
+    """After deep indents, a real model's candidates are runs of spaces. A gateway blames an overrun."""
+    tokens = [scored(b" " * length, *[b" " * length] * count)] * MAX_ANSWER_TOKENS
+    asked, random = request(logprobs=count, max_tokens=MAX_ANSWER_TOKENS), Random(count)
+    model, kept = replace(STANDIN, end_tokens=(1,)), 0
+    ending = Ending(model, asked, 1)
+    while not ending.finish:
+        kept += ending.admit(tokens[: random.randrange(200)])
+    assert (ending.finish, Ending(model, asked, 1).admit(tokens)) == (Finish.LENGTH, kept)
+    assert MAX_REQUEST_BYTES + len(encode(tokens[:kept])) + FRAME_ROOM_BYTES < MAX_TRANSCRIPT_BYTES
+
+
+def test_candidates_count_toward_the_memory_for_cases():
+    answer = Answer((scored(b"", *[b""] * MAX_TOP),) * 100, 0, 1, None)
+    transcript = Transcript(Terms(bytes(32), bytes(32), request(), ""), answer, bytes(64))
+    assert bytes_to_keep(transcript) > 100 * MAX_TOP * getsizeof(answer.tokens[0].odds.top[0])
+
+
 def test_the_longest_answer_with_them_reaches_jurors_beside_a_long_prompt():
-    network, asked = town(profile="instant"), request("word " * 90_000, logprobs=6, max_tokens=10_000)
+    network, asked = town(profile="instant"), request("word " * 90_000, logprobs=6, max_tokens=15_000)
     ending = completed(network, network.ask(asked, Options(audit_always=True)))
-    assert (ending.completion_tokens, ending.finish) == (MAX_LOGPROBS // 8, Finish.LENGTH)
+    sizes = [len(encode(token)) for token in reference(STANDIN, asked).tokens]
+    assert sum(sizes[:-1]) < MAX_LOGPROBS_BYTES <= sum(sizes)
+    assert (ending.completion_tokens, ending.finish) == (len(sizes), Finish.LENGTH)
     assert ending.audit is AuditState.PASSED

@@ -194,17 +194,55 @@ def test_one_lying_juror_among_five_people_draws_in_few_queries_and_is_named():
         assert refusal.code == "no_jury" and liar.hex()[:8] in refusal.message and "expel" in refusal.message
 
 
-def test_a_deadlock_ends_by_the_remedy_that_its_refusal_names():
-    network, liar = five_people_with_a_liar(2)
-    assert ask_in_turn(network, 60)[-1].endings[0].code == "no_jury"
+def expel(network, host):
     ledger = list(network.relays.values())[-1].ledger
-    vote = Decree(ledger.time, Expel(liar))
+    vote = Decree(ledger.time, Expel(host))
     for founder in network.genesis.founders:
         ledger.submit(encode_transaction(ledger.roster.network, network.keys[founder.id], vote))
     network.world.run(60)
-    network.restart(next(iter(network.gateways)))
-    assert network.world.run_until(lambda: network.gateway.ready, 60)
+
+
+@pytest.mark.parametrize("says", [Grade.FAIL, Grade.DOUBT])
+def test_a_deadlock_ends_by_the_remedy_that_its_refusal_names(says):
+    network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
+    liar = next(iter(network.hosts))
+    network.hosts[liar].juror._grade = lambda job, done: done(says) or nothing
+    network.gateway.auditor.lottery.draws = lambda *_: True
+    assert "expel" in ask_in_turn(network, 60)[-1].endings[0].message
+    expel(network, liar)
+    for each in ask_in_turn(network, 10):
+        assert completed(network, each).audit is AuditState.PASSED
+
+
+def test_one_silent_juror_among_five_people_does_not_write_every_answer_and_is_named():
+    network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
+    liar = next(iter(network.hosts))
+    network.hosts[liar].juror._grade = lambda job, done: done(None) or nothing
+    ask_in_turn(network, 4, tool_request)
+    endings = [each.endings[0] for each in ask_in_turn(network, 30)[10:]]
+    assert all(getattr(each, "code", "") == "no_jury" and liar.hex()[:8] in each.message for each in endings)
+    expel(network, liar)
     completed(network, network.ask(request(max_tokens=5)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No check is safe enough to lift their doubts")
+def test_colluders_who_doubt_every_answer_stop_no_gateway_on_the_deepest_night():
+    network = Network(1, 10, 7, profile="instant", parameters=Parameters(audit_rate=1.0)).start()
+    network.gateway.ledger.roster.peak = 20
+    grade_as(network, dict.fromkeys(list(network.hosts)[:3], Grade.DOUBT))
+    for number in range(300):
+        network.finish(reading := network.ask(request(f"Question {number}", UNGRADABLE, max_tokens=5)))
+        assert not lost_to("no_jury", network, reading)
+
+
+def test_an_expulsion_ends_no_doubt_that_another_juror_has_had():
+    network = town(hosts=8)
+    (host, *jurors), auditor = network.hosts, network.gateway.auditor
+    grade_as(network, dict.fromkeys(jurors, Grade.DOUBT))
+    audit_one(network, host)
+    network.world.run(5)
+    expel(network, next(each for each in jurors if network.hosts[each].juror.counters["audit_found_doubt"]))
+    assert auditor.probations.of(host) is Probation.DOUBTED
 
 
 def test_requests_that_all_jurors_doubt_bring_no_deadlock():

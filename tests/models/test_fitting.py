@@ -2,14 +2,16 @@
 
 from collections import Counter
 from random import Random
+from time import thread_time
 
 import pytest
 
+from hearthnet.gateway.api.misfits import CHECK_STEPS
 from hearthnet.models import backtracking
 from hearthnet.models.fitting import Checker, Fit, fit
 from hearthnet.models.formats import FORMATS
 from hearthnet.models.patterns import Patterns
-from hearthnet.models.schemas import Unsupported
+from hearthnet.models.schemas import Budget, Unsupported
 from tests.models.schemas import draw_object, draw_schema, valid
 
 SIMPLE = [None, True, 0, 1, 1.0, 3, 6, 7, 0.1, -0.5, 49, "", "ab", "cat", "dog", "a@b", "a,b", "2024-05-17"]
@@ -129,6 +131,7 @@ def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged
     assert capfd.readouterr().err == ""
 
 
+WIDE = f"[{''.join(chr(0x4E00 + 2 * n) for n in range(3000))}a]"
 FORMATTED = {
     "date": (["2024-02-29"], ["2023-02-29", "2024-13-01", "20240517", "٢٠٢٤-05-17"]),
     "time": (["23:59:59.5-05:00"], ["10:15", "10:15:00", "24:00:00Z", "10:15:00+25:00"]),
@@ -176,12 +179,30 @@ def test_options_that_overlap_in_a_loose_schema_do_not_make_its_not_refuse_a_val
         (r"^[a-z]{1,5000}\Z", "abc", "abc\n"),
         (r"^(?!x)[^]{e}$", "\n{e}", "a"),
         (r"^(?!x)\ud83d\udca1$", "💡", "a"),
+        (r"^(?P<b>\x61\u0062+)\pL(?P=b)\1\040\U00000063$", "abbéabbabb c", "abbéabab c"),
     ],
 )
 def test_a_pattern_that_re2_cannot_read_is_checked_all_the_same(pattern, fits, misfits):
     found = [fit(text, {"pattern": pattern}, lambda steps: None) for text in (fits, misfits)]
     assert found == [Fit.YES, Fit.NO]
     assert fit(fits, {"pattern": pattern}, lambda steps: None, timed=False) is None
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(
+    ("pattern", "text"),
+    [
+        ("(?!x)" + "a" * 3000 + r"\d", "a" * 4000),
+        (f"(?!x){WIDE}*\\d", "a" * 20_000),
+        (f"(?!x){WIDE}", "b" * 2_000_000),
+    ],
+    ids=["a long literal", "a run of a wide set", "a search for one"],
+)
+def test_no_pattern_keeps_the_backtracking_library_from_its_clock(pattern, text):
+    """Each took over 5 s, where a match has 0.1."""
+    began = thread_time()
+    assert fit(text, {"pattern": pattern}, Budget(CHECK_STEPS).spend) is not Fit.YES
+    assert thread_time() - began < 2
 
 
 def test_both_libraries_give_a_pattern_one_meaning():

@@ -74,7 +74,7 @@ class Auditor:
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
         self.lottery = Lottery(runtime, ledger, self._has_cases)
         self.polls = Polls(client)
-        self.probations = Probations()
+        self.probations = Probations(lambda operator: ledger.roster.is_expelled(operator))
         self.deadlocks = Deadlocks(runtime, ledger, self.probations)
         self.trusted: frozenset[bytes] = frozenset()
         """The user's `trusted_jurors`."""
@@ -391,7 +391,7 @@ class Auditor:
         if result is not Result.PASSED:
             if cases[case] is Probation.DOUBTED:
                 self.deadlocks.note(case)
-            self.probations.impose(case.host, self._probation_for(case))
+            self.probations.impose(case.host, self._probation_for(case), case.doubters)
             for older in cases:
                 older.may_lift = False
         elif case.may_lift and not any(each.stalled and each.stage.result is not result for each in cases):

@@ -38,11 +38,15 @@ class Deadlocks:
         """By host."""
 
     def note(self, case: Case) -> None:
-        """A case of a host that was doubted already has not passed. If no juror passed it, they agree."""
-        said = {juror: each.state for juror, each in case.summonses.items() if each.finding}
-        against = frozenset(juror for juror, state in said.items() if state is not JurorState.PASS)
-        if case.result is Result.UNDECIDED and 0 < len(against) < len(said):
-            self._ties[case.host] = _Tie(frozenset(said), against)
+        """A case of a host that was doubted already has not passed. If no juror passed it, they agree.
+
+        One juror's silence can be a veto as well. That of many is more likely an overload, and absence ends.
+        """
+        asked = {juror: each for juror, each in case.summonses.items() if each.state is not JurorState.ABSENT}
+        passed = frozenset(juror for juror, each in asked.items() if each.state is JurorState.PASS)
+        heard = frozenset(juror for juror in asked if asked[juror].finding or len(passed) == len(asked) - 1)
+        if case.result is Result.UNDECIDED and passed and passed < heard:
+            self._ties[case.host] = _Tie(heard, heard - passed)
 
     def forget(self, host: bytes) -> None:
         self._ties.pop(host, None)
@@ -75,9 +79,9 @@ class Deadlocks:
         if not (tie and readers <= tie.heard and (against := readers & tie.against)):
             return None
         return (
-            f"Their jurors are split, and host {min(against).hex()[:8]} speaks against them. "
+            f"Their jurors are split, and host {min(against).hex()[:8]} doesn't pass them. "
             "Invite another member to break the tie. Or have the founders vote on whoever is wrong, with "
-            "hearthnet network expel, and then restart this gateway."
+            "hearthnet network expel."
         )
 
 

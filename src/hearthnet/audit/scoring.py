@@ -44,7 +44,9 @@ def tokens_to_score(transcript: Transcript, model: Model | None) -> int:
 
 
 def bytes_to_keep(transcript: Transcript) -> int:
-    return len(encode(transcript)) + _TOKEN_OBJECT_BYTES * len(transcript.answer.tokens)
+    tokens = transcript.answer.tokens
+    odds = sum(1 + len(token.odds.top) for token in tokens if token.odds)
+    return len(encode(transcript)) + _TOKEN_OBJECT_BYTES * (len(tokens) + odds)
 
 
 def nothing() -> None:

@@ -66,7 +66,7 @@ class Summons:
         """Whether it acknowledged its last ping, and gave no reply."""
         self._client = client
         self._case = case
-        self._juror = juror
+        self.juror = juror
         self._retry = FIRST_RETRY_SECONDS
         self._began = client.runtime.clock.running()
         self._reached = inf
@@ -136,7 +136,7 @@ class Summons:
         self.at_work = False
 
     def _hear(self) -> None:
-        case, juror = self._case, self._juror
+        case, juror = self._case, self.juror
         self._next = None
         # Many uploads at once would keep a home link from its user's other queries.
         background = case.disputed or not case.held or case.hearings >= FIRST_HEARINGS
@@ -178,7 +178,7 @@ class Summons:
         else:
             ping = PETITIONS.encode(Ping(case.statement))
             self._next = client.ask(
-                self._juror, ping, PONG_SECONDS, self._on_ping, case.exposure, not case.held
+                self.juror, ping, PONG_SECONDS, self._on_ping, case.exposure, not case.held
             )
 
     def _ping_again(self) -> None:
@@ -210,9 +210,7 @@ class Summons:
         except PeerError:
             return None
         return (
-            said.finding
-            if isinstance(said, SignedFinding) and said.finding.signer == self._juror.id
-            else None
+            said.finding if isinstance(said, SignedFinding) and said.finding.signer == self.juror.id else None
         )
 
     def _on_ping(self, reply: bytes | Unanswered) -> None:
@@ -249,7 +247,7 @@ class Summons:
         ours = reply in (Unanswered.LIMITED, Unanswered.OVERLOADED, Unanswered.INTERRUPTED)
         ours = ours or not (client.connected and client.ledger.leased())
         # Its operator may since have become an entry.
-        barred = not self._case.exposure.may_read(self._juror)
+        barred = not self._case.exposure.may_read(self.juror)
         if barred or (not ours and reply in (Unanswered.ABSENT, Unanswered.SILENT)):
             self.state = JurorState.ABSENT
         elif not ours and self._retry > FIRST_RETRY_SECONDS:

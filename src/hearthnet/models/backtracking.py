@@ -2,6 +2,9 @@
 
 That backtracks, so only a clock bounds a match. A pattern is written out anew for it, part by part, since
 its dialect has more than JSON Schema's, and gives `$`, digits, letters and spaces other meanings.
+
+It looks at the clock only every so many instructions, and one can run through the whole text or build tables
+for a long literal. So each character to match is put in an atomic group, which it joins with nothing.
 """
 
 import re
@@ -13,17 +16,19 @@ import regex
 from hearthnet.models.schemas import Unsupported
 
 # A match is paid for before it runs, so it is given each of these times in turn.
-_SECONDS = (0.0001, 0.001, 0.01, 0.1)
+_SECONDS = (0.0001, 0.0004, 0.0016, 0.006, 0.025, 0.1)
 _STEPS_A_SECOND = 1_000_000
+# No clock stops its search for a place to start, which may try each member of a set at each character.
+_TRIES_A_STEP = 1024
 # It reads a pattern in Python.
 _STEPS_A_CHARACTER = 10
 # Even an empty group takes room, each time that a repeat writes it out.
 _STEPS_A_GROUP = 4
-_ESCAPE = r"\\(?:[pPux]\{[\w=^]++\}|k<\w++>|.)"
+_ESCAPE = r"\\(?:[pPux]\{[\w=^]++\}|k<\w++>|[pP]\w|x\w{2}|u\w{4}|U\w{8}|[0-9]{1,3}|.)"
 # Flags for the whole pattern must come first. Later, they would stand between a group and its repeat.
 _PART = re.compile(
     rf"{_ESCAPE}|(?P<set>\[\^?+(?:\\.|[^\]\\])*+\])|\{{(?P<least>[0-9]{{1,9}})(?:,[0-9]*+)?\}}"
-    r"|\A\(\?[is]++|\((?:\?(?:[:=!>]|<[=!]|P?<\w++>|P=|[-is]++:))?|.",
+    r"|\A\(\?[is]++|\((?:\?(?:[:=!>]|<[=!]|P?<\w++>|P=\w++|[-is]++:))?|.",
     re.DOTALL,
 )
 _IN_SET = re.compile(rf"{_ESCAPE}|\[", re.DOTALL)
@@ -63,6 +68,9 @@ def compiled(pattern: str, look: Callable[[int], None]) -> regex.Pattern[str] | 
         part = found[0]
         if _FOREIGN.fullmatch(part) or (part == "(" and pattern.startswith(("?", "*"), found.end())):
             return None
+        spelt = _RESPELT.get(part) or (_set(part) if found["set"] else _escape(part))
+        is_atom = not (found["least"] or part[0] in "()|^$*+?")
+        parts.append(f"(?>{spelt})" if is_atom else spelt)
         if part.startswith("("):
             sizes.append(_STEPS_A_GROUP)
         elif part == ")" and len(sizes) > 1:
@@ -70,9 +78,8 @@ def compiled(pattern: str, look: Callable[[int], None]) -> regex.Pattern[str] | 
         elif found["least"] or part == "+":
             last *= int(found["least"] or 1)
         else:
-            last = len(part)
+            last = len(part) + _STEPS_A_GROUP * is_atom
         sizes[-1] += 0 if part.startswith("(") else last
-        parts.append(_RESPELT.get(part) or (_set(part) if found["set"] else _escape(part)))
     look(sum(sizes) + _STEPS_A_CHARACTER * (sum(map(len, parts)) - len(pattern)))
     try:
         return regex.compile("".join(parts), regex.VERSION0, cache_pattern=False)
@@ -85,7 +92,7 @@ def compiled(pattern: str, look: Callable[[int], None]) -> regex.Pattern[str] | 
 def search(pattern: regex.Pattern[str], text: str, look: Callable[[int], None]) -> bool:
     """Raises Unsupported if it takes too long."""
     for seconds in _SECONDS:
-        look(round(_STEPS_A_SECOND * seconds))
+        look(round(_STEPS_A_SECOND * seconds) + len(pattern.pattern) * len(text) // _TRIES_A_STEP)
         with suppress(TimeoutError, MemoryError):
             return bool(pattern.search(text, timeout=seconds))
     raise Unsupported("a pattern takes too long")

@@ -20,7 +20,7 @@ from msgspec.structs import astuple
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import features
-from hearthnet.models.request import Request, Tool, ToolCall
+from hearthnet.models.request import Request, Tool, ToolCall, texts
 from hearthnet.models.text import Renderer, Thoughts, marks_of, wraps_answers
 from hearthnet.models.tool_calls import COMMON, OPEN, RequiredJson, format_call, partial_match
 
@@ -45,10 +45,7 @@ class Pairs(msgspec.Struct, frozen=True):
         Escapes of JSON and HTML don't hide it, since a model undoes those.
         """
         tag = "".join(_ESCAPED.get(each) or re.escape(each) for each in self.after_value.strip())
-        texts = [text for tool in request.tools for text in (tool.description, tool.parameters)]
-        for message in request.messages:
-            texts += [message.content, *(call.arguments for call in message.tool_calls)]
-        return bool(tag) and any(map(re.compile(tag).search, texts))
+        return bool(tag) and any(map(re.compile(tag).search, texts(request)))
 
 
 class CallForm(msgspec.Struct, frozen=True):

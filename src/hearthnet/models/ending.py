@@ -1,12 +1,18 @@
 """Where an answer ends. Hosts, gateways and jurors all use this one rule."""
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from copy import deepcopy
+from itertools import accumulate
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import Request, RequestError, answer_limit
+from hearthnet.net.wire import encode
+
+# An answer with logprobs ends once its tokens take this much, so that it reaches jurors beside any request.
+MAX_LOGPROBS_BYTES = 800 << 10
 
 
 def context_error(model: Model, prompt_tokens: int | None = None) -> RequestError:
@@ -33,11 +39,17 @@ class Ending:
         self.finish: Finish | None = None if self.room > 0 else Finish.LENGTH
         self._end_tokens = frozenset(model.end_tokens)
         self._renderer = renderer_for(model, request)
+        self._size = None if request.logprobs is None else 0
 
     def admit(self, tokens: Sequence[Token]) -> int:
         """Take the next tokens, and return how many of them belong to the answer."""
         if self.finish:
             return 0
+        if self._size is not None:
+            sizes = list(accumulate((len(encode(token)) for token in tokens), initial=self._size))
+            self._size = sizes[-1]
+            if self._size >= MAX_LOGPROBS_BYTES:
+                self.room = min(self.room, bisect_left(sizes, MAX_LOGPROBS_BYTES))
         tokens = tokens[: self.room]
         ids = [token.id for token in tokens]
         last = min(map(ids.index, self._end_tokens.intersection(ids)), default=len(tokens))

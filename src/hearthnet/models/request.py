@@ -13,8 +13,6 @@ from hearthnet.net.wire import Record, encode
 # Twice a full context of 131,072 four-byte tokens.
 MAX_REQUEST_BYTES = 1 << 20
 MAX_ANSWER_TOKENS = 131_072
-# An answer's logprobs take about 14 bytes each, and must reach a juror beside the largest request.
-MAX_LOGPROBS = 65_536
 # A real model's template gives each message several tokens, so more could never fit.
 MAX_MESSAGES = 32_768
 # Every token is searched for every stop string, and text that might begin one is withheld from the user.
@@ -208,6 +206,4 @@ def _breaks_off(text: str) -> bool:
 def answer_limit(model: Model, request: Request, prompt_tokens: int = 0) -> int:
     """The most tokens that the answer may have. Without the prompt's length, this is an upper bound."""
     wanted = request.max_tokens or model.default_max_tokens or MAX_ANSWER_TOKENS
-    if request.logprobs is not None:
-        wanted = min(wanted, MAX_LOGPROBS // (request.logprobs + 2))  # The token itself takes as much as two.
     return min(wanted, model.context - prompt_tokens)

@@ -16,7 +16,7 @@ The text is a copy of what the model wrote, from the end of any thought to the f
 
 Without the vocabulary, a candidate's text is the host's word. One that has a trigger then holds the answer. Doing that always would hold many honest answers for a candidate such as `</`, and no token of a vocabulary is an address.
 
-An answer is cut at 65,536 logprobs, about 1 MB, because a transcript must reach a juror beside a request of 1 MiB.
+An answer is cut at 800 KB, because a transcript must reach a juror beside a request of 1 MiB.
 
 **A query without them** has the same frames and does no more work in the model. Its request has one more byte, and so has each token of its transcript. `omit_defaults` was meant to save that, but msgspec 0.23 writes all of an array's fields.
 
@@ -73,3 +73,13 @@ No invented answer passes, but only one of 24 or more different tokens can suspe
 - **A one-token answer,** as a classifier asks for, can be about 2 nats off and pass.
 - **Before a gateway has the vocabulary,** a token with 20 candidates takes up to 5.5 KB. A new path can then catch up on only 44 tokens, and past that another host continues the answer.
 - The prompt's logprobs, which lm-eval's multiple choice needs, are still refused.
+
+## A tester's attempt
+
+The tester was a model.
+
+- **The first limit was a count,** of 65,536 logprobs at 14 bytes each. But a prompt chooses the candidates: after deep indents, SmolLM2-135M's took 25 bytes. An honest answer could so overrun its transcript, and a gateway blames that on the host.
+  The rule that ends an answer now counts bytes, and replaces the count.
+- **Candidates weren't counted** in the memory that gateways and jurors allow for cases, though each is an object. Now they are.
+- **Probes** are left as they are, with an expected failure. Each juror could probe twice, with logprobs and without. But a probe's wording and length give it away already, so a cheat would only need to lie in short answers.
+- **Held:** 48 honest answers of SmolLM2, with 3 to 20 candidates and with stops, penalties or a schema, passed, as did their next turns. Reading found no way to get a token ahead of its text.

@@ -86,6 +86,8 @@ Now the `regex` library takes whatever RE2 can't. It backtracks, so a match gets
 
 - Its timeout doesn't cover compiling, which writes a repeat's least count out: `(?:a{1000}){1000}` took 0.6 s. So that size is paid for first, and what could hide it, such as `(?x)` or recursion, is unreadable.
 - Its `$`, `\d`, `\w`, `\s` and `\b` are Python's, so they are spelt out. A property test compares both libraries, and found that POSIX's classes differ too.
+- A tester, a model, found that it looks at its clock only between instructions. A literal of 3,000 letters, or a run of a set of 3,000, took over 5 s on a short text. Each character to match is now an atomic group, and the search for a start is paid for.
+  The worst of 25 such patterns then took 0.15 s and 94 MB. A pattern that must run through 100 KB takes 14 ms, and not 5.
 - It also takes patterns that are too large for RE2, which replaced our own opening of counts and narrowing of classes.
 - A clock differs among machines, so only gateways use it. Real hosts no longer read patterns at all, and the stand-in keeps to RE2.
 

@@ -66,3 +66,10 @@ On a GPU a guess should cost next to nothing, so longer drafts, and drafts for s
 - An answer's pace now depends on its text. Relays see that in frames 0.4 s apart, and [the threat model](../docs/threat-model.md#privacy) says so. How much it tells was not measured.
 - Which passes a host makes depends on its timing, and each length of pass rounds otherwise. So one seed can give other texts on one idle host, as it already could on a busy one.
 - The manual said that [a cheat at near ties](bugs/forgery-that-looks-like-noise.md) saves no work. It can now keep a guess that an honest host would drop.
+
+## A tester's attempt
+
+A tester, a model, had SmolLM2-135M repeat 20 pieces of code and SmolLM2-360M 10, each with and without drafts, and then asked a second turn. They were greedy or sampled, with logprobs, a stop, a penalty or a schema.
+The costs of passes were left at their first guesses, and drafts gave 17 to 84% of a conversation's tokens.
+
+All 30 first answers had the same tokens either way, each second turn found as much in the cache, and a second engine passed all 120 answers. So wide a range of shares is what the pace can show to a relay. That was not measured on a link.

@@ -84,3 +84,17 @@ Another reviewer, also a model that wrote none of them, read each test that the 
 
 One change came after the second readings. `test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_jurors` now takes a call whose number breaks off for one that doesn't fit, by the same `breaks_off`.
 It still demands that the gateway fails such a call.
+
+## Logprobs, drafts, patterns and deadlocks
+
+A tester, a model, read these changes after `06cc766c`.
+
+| Test | Verdict |
+|---|---|
+| `llama/test_masks.py`, a pattern's alphabet | Dead with its mask. The expected failure of the outcome now passes, and also demands a misfit |
+| `models/test_fitting.py`, `api/test_misfits.py`, `llama/test_masks.py` and `test_prompts.py`: patterns that RE2 can't read | Stricter: each is now decided, or refuses its request |
+| `api/test_requests.py`, `test_ollama.py`: logprobs are refused | The rule is gone. What is still refused took their place |
+| `models/schemas.py`, a number that breaks off | It drops only a leading thought, so it looks at more of the text, and can excuse more. It runs on answers that the gateway has failed |
+| `gateway/test_undecided.py`, a liar among five who reads | The same seed and 300 queries. It demanded that all be served, and was expected to fail. By the rule to refuse, it now demands right answers, named refusals and few readings |
+| `gateway/test_undecided.py`, the remedy for a deadlock | The tester's own change. Stricter: no restart, ten answers, and a liar who only doubts too |
+| `gateway/test_logprobs.py`, the longest answer | The tester's own change. It ends at a size and not a count, so it asks for 15,000 tokens and not 10,000 |

@@ -53,9 +53,30 @@ A doubted host counts if it has too few readers, or if all its readers split ove
 A tie stands for ten minutes, since honest jurors can differ by chance, or until there is a new reader. Only members count, by operator, so strangers and fleets can't bring on a refusal.
 
 **Cost.** One liar can now stop a gateway's service among five people, where it read everything unseen. In two simulated networks, 11 of 300 queries over 14 minutes reached any host, and it wrote 5.
-After `expel`, two readers are left, who can't clear each other, so the gateway must be restarted. The refusal says so.
+After `expel`, two readers are left, who can't clear each other. At first the gateway then had to be restarted.
 
 **Left.** A liar that doubts only one of the two stays within the rule. It writes half of the answers, where its share is a third, and reads the doubted host's as a juror.
 A lower limit would let one cheat with a friend stop the service.
 
 **Tests.** `test_one_lying_juror_among_five_people_draws_in_few_queries_and_is_named` and the three after it. `test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share` is expected to fail.
+
+## A tester's attempt
+
+The tester was a model. All runs were simulated.
+
+**An expulsion now ends a deadlock.** A doubt keeps the operators who are behind it, and counts only while one of them is not expelled. The host stays on probation, as one that is merely unchecked.
+A doubter who only leaves, or loses its seat, lifts nothing, or a cheat could wait for that.
+
+**A silent juror got round the rule,** since a tie took two findings. Among five people, one that graded nothing had both other hosts doubted after four tool calls. It then wrote all 24 plain answers of 40 that completed, and the rest ran out their deadlines.
+Now one juror's silence, where all others pass, is a tie. It wrote 2 of the 40, and the last 34 were refused with its name. The silence of several, or an absence, still isn't one.
+
+At a query every 2 s, overdue cases keep the others out of use first, so it still writes nearly all answers for about 110 s, and 16 more when the tie is tried again.
+The cost is that an honest juror which gives no finding for two minutes brings refusals too: 6 of 110 queries in one run, though a tie can stand for ten minutes. Pauses of 20 and 120 s, and a silence of 40 s, brought none.
+
+| With every answer audited | Result |
+|---|---|
+| Six or seven people, and one reader who fails, doubts or ignores everything, in twelve runs | No refusal, and no host left doubted. It wrote 10 to 23 of the last 80 |
+| 8, 10 or 12 present of a peak of 20, 16 or 20 of 40, or all of 20. The 15% doubt everything | No refusal. They wrote their share |
+| 7 present of 20, the fewest that stay open | **All of the last 300 were refused.** No check is safe enough there to lift a doubt. It is an expected failure |
+
+By reading, a plain answer's pass releases nothing that is held. Not tried: a liar that makes itself look absent to jurors' messages alone.

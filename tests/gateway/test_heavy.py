@@ -1,11 +1,14 @@
 """A gateway with many streams treats each as any other gateway does."""
 
 from itertools import pairwise
+from statistics import median
 
 import pytest
 
+from hearthnet.gateway import display
 from hearthnet.host.stream import Stream
 from hearthnet.models.engine import Token
+from hearthnet.overlay.server.inbox import Call
 from tests.gateway import rig
 from tests.gateway.rig import completed, request, right_answer, under_way
 
@@ -29,6 +32,33 @@ def test_text_flows_at_the_pace_of_its_frames():
     completed(network := town(), reading := network.ask(request(max_tokens=800)))
     times = [time for time, _ in reading.pieces]
     assert times[0] - reading.asked < 0.3 and max(b - a for a, b in pairwise(times)) < 0.61
+
+
+def gaps(reading):
+    return sorted(b - a for (a, _), (b, _) in pairwise(reading.pieces))
+
+
+@pytest.mark.parametrize("doors_behind", [False, True])
+@pytest.mark.parametrize(("smooth_streams", "usual_gap"), [(2, 0.2), (1, 0.4)])
+def test_only_a_busy_gateway_writes_half_as_often(smooth_streams, usual_gap, doors_behind, monkeypatch):
+    monkeypatch.setattr(display, "SMOOTH_STREAMS", smooth_streams)
+    monkeypatch.setattr(Call, "behind", doors_behind)
+    network = town()
+    for reading in [network.ask(request(seed=seed, max_tokens=800)) for seed in range(2)]:
+        completed(network, reading)
+        assert median(gaps(reading)) == pytest.approx(usual_gap, abs=0.05)
+        assert gaps(reading)[-1] < usual_gap + 0.41  # The first frames come at uneven times.
+
+
+@pytest.mark.parametrize("seconds", [1.0, 1.1, 1.2, 1.3])
+def test_a_dead_path_pauses_a_busy_gateways_text_for_under_one_and_a_half_seconds(seconds, monkeypatch):
+    monkeypatch.setattr(display, "SMOOTH_STREAMS", 0)
+    network = town()
+    reading, _ = under_way(network, request(max_tokens=400))
+    network.world.run(seconds)
+    [path] = [path for circuits in network.gateway.client._circuits.values() for path in circuits.values()]
+    network.machines[path.middle.id].pause()
+    assert len(completed(network, reading).hosts) == 1 and 0.5 < gaps(reading)[-1] < 1.5
 
 
 @pytest.mark.parametrize("frame", range(2, 8))

@@ -12,6 +12,9 @@ from hearthnet.net.lag import STRETCH_SECONDS
 
 # From accepting a connection to the last byte of a refusal. An empty turn takes microseconds.
 FREE_TURNS = 8
+# If other work fills those turns, the next stretch is so many times as long as they took, up to so many usual
+# stretches. Otherwise new queries would take the core from the streams of those that are under way.
+CATCH_UP, MOST_STRETCHES = 2, 10
 
 
 class Stretches:
@@ -19,6 +22,7 @@ class Stretches:
         """Unless it `rests`, each turn of the loop has a stretch."""
         self._loop, self._now, self._rests = loop, now, rests
         self._end: float | None = None
+        self._worked_at = 0.0
         self.waiting: deque[Callable[[], bool]] = deque()
 
     def add(self, step: Callable[[], bool]) -> None:
@@ -29,12 +33,14 @@ class Stretches:
         else:
             self._work(self._end)
 
-    def _begin(self) -> None:
+    def _begin(self, rested: float = 0.0) -> None:
         """The first piece is done however long it takes."""
-        self._end = self._now() + STRETCH_SECONDS
+        owed = min(CATCH_UP * rested, MOST_STRETCHES * STRETCH_SECONDS)
+        self._end = self._now() + max(STRETCH_SECONDS, owed)
         self._loop.call_soon(self._rest, FREE_TURNS if self._rests else 0)
         self._step()
         self._work(self._end)
+        self._worked_at = self._now()
 
     def _work(self, end: float) -> None:
         while self.waiting and self._now() < end:
@@ -51,4 +57,4 @@ class Stretches:
         elif turns:
             self._loop.call_soon(self._rest, turns - 1)
         else:
-            self._begin()
+            self._begin(self._now() - self._worked_at if self._rests else 0.0)

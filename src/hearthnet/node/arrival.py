@@ -25,6 +25,18 @@ _TCP_INFO = struct.Struct("52xI")
 _READ_BYTES = 256 << 10
 
 
+def make_runner(app: web.Application, last_writes_seconds: float) -> web.AppRunner:
+    return web.AppRunner(
+        app,
+        access_log=None,
+        # A handler is cancelled when its client hangs up, which is how a query's cancellation begins.
+        handler_cancellation=True,
+        # aiohttp would unpack all of a body that was refused, without letting anything else run.
+        auto_decompress=False,
+        shutdown_timeout=last_writes_seconds,
+    )
+
+
 class Arrivals:
     """Sets `ARRIVED` on each request of an app. It must be served with `protocols`."""
 

@@ -35,7 +35,7 @@ from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request
 from hearthnet.node.access import error_reply, protect
-from hearthnet.node.arrival import Arrivals
+from hearthnet.node.arrival import Arrivals, make_runner
 from hearthnet.node.condition import Problem
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.verdicts import verdict_json
@@ -221,7 +221,7 @@ class Front:
         app.router.add_get("/status", self._status)
         app.router.add_get("/verdicts", self._verdicts)
         arrivals = Arrivals(app)
-        self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
+        self.runner = make_runner(app, 0.1)
         await self.runner.setup()
         self._server = await self._loop.create_server(arrivals.protocols(self.runner), "127.0.0.1", self.port)
 

@@ -16,6 +16,7 @@ import anthropic
 import brotli
 import openai
 import pytest
+from aiohttp.compression_utils import BrotliDecompressor
 
 from hearthnet.gateway.api import exchange, responses_memory
 from hearthnet.gateway.api.app import MAX_BODY_BYTES
@@ -605,3 +606,19 @@ def test_pings_go_on_while_thoughts_are_kept_back(front, monkeypatch):
 def test_a_thought_s_tag_is_text_where_the_model_was_not_to_think(front, fields):
     front.play("<think> is a tag.", complete())
     assert json.load(front.chat(**fields))["choices"][0]["message"]["content"] == "<think> is a tag."
+
+
+@pytest.mark.parametrize(("path", "status"), [("/v1/chat/completions", 413), ("/v1/nothing", 404)])
+def test_a_refused_body_is_unpacked_no_further_than_the_limit(front, monkeypatch, path, status):
+    """The loop used to unpack all the rest, so that 3 KB of Brotli stopped every query for seconds."""
+    sizes, unpack = [], BrotliDecompressor.decompress_sync
+
+    def counted(*args, **named):
+        sizes.append(len(part := unpack(*args, **named)))
+        return part
+
+    monkeypatch.setattr(BrotliDecompressor, "decompress_sync", counted)
+    body = brotli.compress(b" " * 16 * MAX_BODY_BYTES, quality=3)
+    assert front.send(path, body, Content_Encoding="br").status == status
+    assert front.chat().status == 200
+    assert sum(sizes) <= 3 * MAX_BODY_BYTES  # Brotli rounds its limit up.

@@ -1,12 +1,17 @@
 """Whole HTTP bodies: reading a request's, and sending JSON or a refusal."""
 
+import asyncio
 import math
 
 from aiohttp import web
+from aiohttp.compression_utils import BrotliDecompressor, ZLibDecompressor, ZSTDDecompressor
 
 from hearthnet.gateway.api.reply import Json, Reply, to_json
 from hearthnet.gateway.outcome import Failure
 from hearthnet.models.request import RequestError
+
+_CODINGS = ("gzip", "deflate", "br", "zstd")
+_MISMATCH = "The request body doesn't match its encoding headers."
 
 
 async def read_body(http: web.Request, most: int) -> bytes:
@@ -14,9 +19,23 @@ async def read_body(http: web.Request, most: int) -> bytes:
     if (http.content_length or 0) > most:
         raise web.HTTPRequestEntityTooLarge(most)
     try:
-        return await http.clone(client_max_size=most).read()
+        body = await http.clone(client_max_size=most).read()
     except web.RequestPayloadError:
-        raise RequestError("The request body doesn't match its encoding headers.", None) from None
+        raise RequestError(_MISMATCH, None) from None
+    if body and (coding := http.headers.get("Content-Encoding", "").lower()) in _CODINGS:
+        body = await asyncio.to_thread(_unpack, body, coding, most + 1)
+    if len(body) > most:
+        raise web.HTTPRequestEntityTooLarge(most)
+    return body
+
+
+def _unpack(body: bytes, coding: str, most: int) -> bytes:
+    bare = body[0] & 0xF != 8  # Some clients' deflate lacks zlib's header.
+    unpackers = {"br": BrotliDecompressor(), "zstd": ZSTDDecompressor()}
+    try:
+        return unpackers.get(coding, ZLibDecompressor(coding, bare)).decompress_sync(body, most)
+    except Exception:  # Each library has errors of its own.
+        raise RequestError(_MISMATCH, None) from None
 
 
 def refusal(failure: Failure, form: type[Reply] = Reply) -> web.Response:

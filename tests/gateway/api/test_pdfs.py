@@ -4,7 +4,7 @@ import json
 import subprocess
 import threading
 import zlib
-from base64 import b64encode
+from base64 import a85encode, b64encode
 from concurrent.futures import ThreadPoolExecutor
 
 import anthropic
@@ -101,6 +101,57 @@ def test_entries_and_comments_are_read_and_pictures_are_marked(front):
     )
 
 
+def placed(*pieces):
+    return b"".join(b"BT /Plain %d Tf %d %d Td (%s) Tj ET " % each for each in pieces)
+
+
+@pytest.mark.parametrize("turn", [b"", b"0 1 -1 0 600 0 cm "])
+def test_a_power_is_no_digit_and_an_empty_cell_keeps_its_place(front, turn):
+    power = (10, 20, 500, b"10"), (7, 31, 504, b"6"), (10, 38, 500, b"of H"), (7, 57, 498, b"2")
+    heads = (10, 20, 400, b"Item"), (10, 100, 400, b"Debit"), (10, 180, 400, b"Credit")
+    rows = (10, 20, 380, b"Rent"), (10, 100, 380, b"900"), (10, 20, 360, b"Pay"), (10, 180, 360, b"70")
+    file = pdf(turn + placed(*power, *heads, *rows)).replace(
+        b"/Annots []", b"/Rotate 90" if turn else b"/Annots []"
+    )
+    _, first, head, rent, pay = read(front, file).splitlines()
+    assert first.replace("} ", "}") == "10^{6}of H_{2}"
+    assert (rent.index("900"), pay.index("70")) == (head.index("Debit"), head.index("Credit"))
+
+
+def test_a_form_is_read_as_it_is_shown_though_merging_lost_its_list_of_fields(front):
+    notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 0 9 9]
+        /Opt [[(1) (Nuts)] [(2) (Eggs)] [(3) (Fish)]] /V [(1) (3)]>>"""
+    assert read(front, pdf(says("Form"), notes=notes)).endswith("Oslo]\n[Field Allergies: Nuts, Fish]")
+
+
+def test_words_that_a_reader_struck_out_are_named(front):
+    notes = b"<</Subtype /StrikeOut /Rect [58 397 90 410] /QuadPoints [58 410 90 410 58 397 90 397]>>"
+    lines = placed((10, 20, 411, b"The line above, whole"), (10, 20, 400, b"We will"), (10, 60, 400, b"not"))
+    assert read(front, pdf(lines, notes=notes)).endswith("[Struck out: not]")
+
+
+@pytest.mark.xfail(strict=True, reason="what is drawn over a page's text is not looked at")
+@pytest.mark.parametrize("over", [b"18 403 m 60 403 l S", b"18 395 60 15 re f"], ids=["line", "box"])
+def test_words_that_are_drawn_over_are_not_sent_as_if_they_stood(front, over):
+    assert read(front, pdf(says("Secret") + over)) != "[Page 1]\nSecret"
+
+
+def in_ascii85(packed):
+    """Its second page is an update, written as ReportLab writes streams."""
+    file, spelt = pdf(says("One"), b""), a85encode(packed) + b"~>"
+    stream = b"<</Filter [/ASCII85Decode /FlateDecode] /Length %d>>\nstream\n%sendstream" % (
+        len(spelt),
+        spelt,
+    )
+    update = b"11 0 obj\n%s\nendobj\n" % stream
+    end = b"xref\n11 1\n%010d 00000 n \ntrailer <</Size 12 /Root 1 0 R /Prev %d>>\nstartxref\n%d\n%%%%EOF\n"
+    return file + update + end % (len(file), file.index(b"xref"), len(file + update))
+
+
+def test_a_stream_in_ascii85_is_read(front):
+    assert read(front, in_ascii85(zlib.compress(says("Two")))).endswith("Two")
+
+
 LOCK = b"/ID [(a) (a)] /Encrypt <</Filter /Standard /V 1 /R 2 /P -4 /O (%s) /U (%s)>>" % (
     b"o" * 32,
     b"u" * 32,
@@ -115,6 +166,12 @@ UNREADABLE = {
     "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
     "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
     "garbled": (pdf(says("One"), says("Two")).replace(zlib.compress(says("Two"))[-9:], bytes(9)), "damaged"),
+    "overwritten": (
+        pdf(says("One"), says("Two")).replace(b"/Contents 11", b"\x9c\x01\xe7;ents 11"),
+        "damaged",
+    ),
+    "headless": (pdf(says("One"), b"q").replace(zlib.compress(b"q"), b"?" * 9), "damaged"),
+    "in ascii85": (in_ascii85(zlib.compress(says("Two"))[:-9] + bytes(9)), "damaged"),
     "junk": (b"%PDF-1.7 junk %%EOF", "damaged"),
     "many": (pdf(*[says("a")] * (MAX_PAGES + 1)), f"at most {MAX_PAGES}"),
 }

@@ -7,16 +7,19 @@ inside a gateway. What a reader would see and the text lacks is either marked in
 import ctypes
 import json
 import os
-import re
 import sys
 import unicodedata
 import zlib
+from base64 import a85decode
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
 import pypdfium2
+import regex
 from pypdfium2 import raw
+
+from hearthnet.gateway.api.pdf_lines import UNKNOWN, page_text
 
 MAX_PAGES = 500
 MEMORY_BYTES = 1 << 30
@@ -27,9 +30,23 @@ _FEW_CHARACTERS, _SCAN_PIXELS = 200, 500_000
 _FEW_SHAPES = 8
 # The share of a page's characters that may be unknown. Fonts often don't name bullets and signs.
 _UNKNOWN_SHARE = 0.2
-_UNKNOWN = "\ufffd"
-# A stream that begins with zlib's header.
-_PACKED = re.compile(rb">>\s*stream\r?\n(x[\x01\x5e\x9c\xda].*?)endstream", re.DOTALL)
+# A stream that is said to be compressed, perhaps under ASCII85 as ReportLab writes them.
+_PACKED = regex.compile(
+    rb"/Filter\s*\[?\s*(/ASCII85Decode\s*)?/FlateDecode(?:(?!endobj).)*?>>\s*stream\s+(.*?)endstream", regex.S
+)
+# All that a file is made of: brackets, streams, comments, strings, names and words.
+_SYNTAX = regex.compile(
+    rb"(?:[\0\s\[\]<>]+|stream\s.*?endstream|%[^\r\n]*|(\((?:[^()\\]++|\\.|(?1))*+\))"
+    rb"|/[^\0- ()<>\[\]/%]*|[\w.+-]+)*+",
+    regex.S,
+)
+_FORM_SETTINGS = raw.FPDF_FORMFILLINFO(version=2)
+_MARKINGS = {
+    raw.FPDF_ANNOT_STRIKEOUT: "Struck out",
+    raw.FPDF_ANNOT_HIGHLIGHT: "Highlighted",
+    raw.FPDF_ANNOT_UNDERLINE: "Underlined",
+    raw.FPDF_ANNOT_SQUIGGLY: "Underlined",
+}
 
 
 class _Refused(Exception):
@@ -37,21 +54,25 @@ class _Refused(Exception):
 
 
 def _pages(data: bytes) -> Iterator[str]:
-    if b"%%EOF" not in data[-1024:]:  # PDFium would read what is left of it.
+    # PDFium would read what is left of it.
+    if b"%%EOF" not in data[-1024:] or not _SYNTAX.fullmatch(data, endpos=data.rindex(b"%%EOF")):
         raise _Refused("it is cut off or damaged.")
     document = pypdfium2.PdfDocument(data)
     if raw.FPDF_GetSecurityHandlerRevision(document) == -1:  # Or else its streams are encrypted.
         _check_streams(data)
     if document.get_formtype() == raw.FORMTYPE_XFA_FULL:
         raise _Refused("it is an XFA form. Print it to a new PDF first.")
-    document.init_forms()
+    # Not `init_forms`, which skips a file whose list of fields was lost, as it often is in merging.
+    form = raw.FPDFDOC_InitFormFillEnvironment(document, _FORM_SETTINGS)
     if len(document) > MAX_PAGES:
         raise _Refused(f"it has {len(document)} pages, and at most {MAX_PAGES} are read.")
     found = False
     for number, page in enumerate(document, 1):
-        text = _text(page, number)
+        raw.FORM_OnAfterLoadPage(page, form)
+        text = _text(page, number, form)
         found |= bool(text)
         yield f"[Page {number}]\n{text}".strip()
+        raw.FORM_OnBeforeClosePage(page, form)
         page.close()
     if not found:
         raise _Refused("it has no text.")
@@ -62,52 +83,68 @@ def _pages(data: bytes) -> Iterator[str]:
 def _check_streams(data: bytes) -> None:
     """PDFium ignores their checksums, and shows a damaged page as far as it can, or with other letters."""
     for found in _PACKED.finditer(data):
-        unpacker, rest = zlib.decompressobj(), found[1]
-        with suppress(zlib.error):
+        unpacker, rest = zlib.decompressobj(), found[2]
+        with suppress(zlib.error, ValueError):
+            rest = a85decode(rest.rstrip(), adobe=True) if found[1] else rest
             while unpacker.decompress(rest, 1 << 24) and not unpacker.eof:
                 rest = unpacker.unconsumed_tail
-        if not unpacker.eof:
+        if found[2] and not unpacker.eof:
             raise _Refused("it is damaged.")
 
 
-def _text(page: pypdfium2.PdfPage, number: int) -> str:
+def _text(page: pypdfium2.PdfPage, number: int, form: object) -> str:
     letters = page.get_textpage()
-    spelt = "".join(_character(letters.raw, at) for at in range(letters.count_chars()))
-    text = spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace").replace("\r\n", "\n").strip()
-    if text.count(_UNKNOWN) > _UNKNOWN_SHARE * len(text):
+    text = page_text(letters.raw)
+    length = len(" ".join(text.split()))
+    if text.count(UNKNOWN) > _UNKNOWN_SHARE * length:
         raise _Refused(f"the fonts of page {number} don't say what their letters are. Run OCR on it first.")
     backwards = sum(unicodedata.bidirectional(each) in ("R", "AL") for each in text)
-    if backwards > _UNKNOWN_SHARE * len(text):  # PDFium reverses some such words, and the order of others.
+    if backwards > _UNKNOWN_SHARE * length:  # PDFium reverses some such words, and the order of others.
         raise _Refused(f"page {number} is written from right to left, which is not read reliably.")
     drawn = list(page.get_objects([raw.FPDF_PAGEOBJ_IMAGE, raw.FPDF_PAGEOBJ_PATH]))
     sizes = [each.get_px_size() for each in drawn if each.type == raw.FPDF_PAGEOBJ_IMAGE]
-    scanned = len(text) < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
+    scanned = length < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
     if scanned or (not text and (sizes or len(drawn) > _FEW_SHAPES)):
         raise _Refused(f"page {number} is a scan or a picture. Run OCR on it, or leave that page out.")
     marks = {"[Pictures are left out]": sizes, "[Right-to-left words may be out of order]": backwards}
-    return "\n".join((text, *_notes(page), *(mark for mark in marks if marks[mark])))
+    return "\n".join((text, *_notes(page, letters, form), *(mark for mark in marks if marks[mark])))
 
 
-def _character(letters: object, at: int) -> str:
-    if raw.FPDFText_HasUnicodeMapError(letters, at):
-        return _UNKNOWN
-    code = raw.FPDFText_GetUnicode(letters, at)
-    if code == 2 and raw.FPDFText_IsHyphen(letters, at):  # It stands for the line's end too.
-        return "-\n"
-    return chr(code) if 32 <= code <= sys.maxunicode or code in (9, 10, 13) else _UNKNOWN
-
-
-def _notes(page: pypdfium2.PdfPage) -> Iterator[str]:
+def _notes(page: pypdfium2.PdfPage, letters: pypdfium2.PdfTextPage, form: object) -> Iterator[str]:
     """A form's entries and readers' comments, which are no part of a page's text."""
     for at in range(raw.FPDFPage_GetAnnotCount(page)):
         note = raw.FPDFPage_GetAnnot(page, at)
         kind = raw.FPDFAnnot_GetSubtype(note)
-        if kind == raw.FPDF_ANNOT_WIDGET and page.formenv:
-            name = _string(partial(raw.FPDFAnnot_GetFormFieldName, page.formenv, note))
-            yield f"[Field {name}: {_string(partial(raw.FPDFAnnot_GetFormFieldValue, page.formenv, note))}]"
+        if kind in _MARKINGS:
+            yield f"[{_MARKINGS[kind]}: {' '.join(_marked(note, letters))}]"
+        if kind == raw.FPDF_ANNOT_WIDGET:
+            yield _entry(form, note)
         elif said := _string(partial(raw.FPDFAnnot_GetStringValue, note, b"Contents")):
             yield f"[Comment: {said}]"
         raw.FPDFPage_CloseAnnot(note)
+
+
+def _marked(note: object, letters: pypdfium2.PdfTextPage) -> Iterator[str]:
+    """By the middle of each marked line, since a whole one touches its neighbours."""
+    for at in range(raw.FPDFAnnot_CountAttachmentPoints(note)):
+        raw.FPDFAnnot_GetAttachmentPoints(note, at, box := raw.FS_QUADPOINTSF())
+        xs, ys = (box.x1, box.x2, box.x3, box.x4), (box.y1, box.y2, box.y3, box.y4)
+        edge = (max(ys) - min(ys)) / 5
+        yield letters.get_text_bounded(min(xs), min(ys) + edge, max(xs), max(ys) - edge).strip()
+
+
+def _entry(form: object, note: object) -> str:
+    """In the words that a reader sees. A field's own name and value are often codes."""
+    name, label, value = (
+        _string(partial(getattr(raw, f"FPDFAnnot_GetFormField{part}"), form, note))
+        for part in ("Name", "AlternateName", "Value")
+    )
+    chosen = ", ".join(
+        _string(partial(raw.FPDFAnnot_GetOptionLabel, form, note, at))
+        for at in range(raw.FPDFAnnot_GetOptionCount(form, note))
+        if raw.FPDFAnnot_IsOptionSelected(form, note, at)
+    )
+    return f"[Field {label or name}: {chosen or value}]"
 
 
 def _string(fill: Callable[[object, int], int]) -> str:

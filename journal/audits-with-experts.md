@@ -48,6 +48,11 @@ In the tuning runs, one loop of 32 failed, by the older rule for three tokens th
 On a network of ten real hosts, three cheated and answered probes honestly. The OpenAI client asked two at a time, with every answer audited. The early ender was suspended after 197 s, the host with
 six experts after 231, and the looper after 530. None was dropped, no honest host got a verdict, and all 112 answers that the client got were honest hosts'. That run came before the condition on fingerprints.
 
+## A second reading
+
+A tester, who was a model, read the rules and ran nothing. A record without limits is graded as in 0.6.0, and no fail rests on the new limits. A token after a steered one could count as a blunder, which is fixed.
+The rule for three tokens stays, so a user's answer can drop a looper. To frame a host by it, one seed must give three tipped tokens each a quiet fingerprint and a gross margin.
+
 ## What is left
 
 - A record from before 0.7.0 keeps its wide limits.

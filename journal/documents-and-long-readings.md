@@ -83,6 +83,31 @@ How close real hosts come was not measured here.
 In three streams each, the `openai` client's gaps were 33 and 367, 140 and 260, and 187 and 213 ms before. They are now 195 and 205, 193 and 207, and 164 and 236.
 A busy gateway may wake 20 times a second for text, where it woke 5 times. That cost was not measured.
 
+## A second tester
+
+A tester, who was a model and wrote none of this, tried files from Chromium, ReportLab and pdfTeX, and bodies that unpack to gigabytes.
+
+| Fault | Before | Now |
+|---|---|---|
+| aiohttp unpacks the rest of a refused body, and lets nothing else run meanwhile, even after a 404 | The longest wait for another request: 0.8 to 1.9 s with gzip, 4.7 to 6.7 with zstd, and **6.0 to 8.9 with 3 KB of Brotli** | 0.01 s. We unpack it, in a thread and only to the limit |
+| A power, or an index | A million was `106` | `10^{6}` |
+| A table's empty cell | `Pay 2000` under `Item Debit Credit` | Spaces keep the columns, and code's indentation |
+| A form | A list's first choice only, codes for labels, and no entry at all if the file had lost its list of fields | As a reader sees it |
+| Words that a reader struck out or highlighted | No sign | Named after the page |
+
+A manual of 36 pages kept every word and line, with 12% more characters. It took 0.57 s where it took 0.34, in one run each.
+
+| Of 200 files with 16 random bytes overwritten, read with other text | Before | With the syntax checked, and each stream that says it is compressed |
+|---|---|---|
+| Chromium's print-out | 12 | 1 |
+| A form | 28 | 3 |
+| ReportLab's pages, whose streams are in ASCII85 | **112** | 1 |
+
+No rule can end that, since one changed letter can give another valid file. The stricter check refused none of our whole files, but we had only eight.
+
+Two columns, ligatures, Chinese, Japanese, Hindi, Thai, turned text and a file with only an owner's password were read rightly. The lock file is what `make lock` writes, and the new packages have wheels for Windows, macOS and ARM64 Linux.
+Text under a drawn box or line is still sent as if it stood.
+
 ## Two scripts that fail are no bugs
 
 - `own_system_prompt_is_read_for_every_chat` needs its argument. With `gateway.cache=own`, later chats hit 5,952 of about 6,000 tokens. The default doesn't link a user's chats.

@@ -318,16 +318,35 @@ def test_a_night_with_three_fifths_of_the_relays_halts_one_epoch_in_a_million_at
     assert up <= 0.6 * peak and halts[0] <= Fraction(1, 10**6) < halts[1]
 
 
-def test_colluders_never_draw_a_third_of_the_largest_committee_at_night():
-    """Of 600 relays all leave but 90."""
+def test_a_committee_that_an_earlier_release_drew_sits_on_and_grows_safely(monkeypatch):
     rig = Rig(relays=12)
-    relays = [name for founder in names("r", 12) for name in bring(rig, founder, 49)]
+    with monkeypatch.context() as earlier:
+        earlier.setattr(seating, "MOST_SEATS", 151)
+        earlier.setattr(seating, "shortest_list", seating.shortest_list.__wrapped__)
+        relays = [name for founder in names("r", 12) for name in bring(rig, founder, 49)]
+        rig.next_epoch(3)
+    drawn = seats(rig)
+    rig.block()
+    assert len(drawn) == 151 and seats(rig) == drawn
+    rig.leave(*(leavers := sorted(drawn)[:26]))
+    assert len(seats(rig)) == 253 and drawn - seats(rig) == set(leavers)
+    rig.leave(*(name for name in relays[::2] if name not in leavers))
+    for _ in range(3):
+        assert chance_of_a_third(len(seats(rig)), len(rig.roster.relays()), 90) <= Fraction(1, 10**6)
+        rig.next_epoch()
+
+
+@pytest.mark.parametrize(("founders", "staying", "least"), [(8, 60, 151), (12, 90, 253)])
+def test_colluders_never_draw_a_third_of_the_largest_committee_at_night(founders, staying, least):
+    """Of 400 or 600 relays all leave but 15%."""
+    rig = Rig(relays=founders)
+    relays = [name for founder in names("r", founders) for name in bring(rig, founder, 49)]
     rig.next_epoch(2)
-    colluders = set(Random(1).sample(relays, 90))
+    colluders = set(Random(1).sample(relays, staying))
     rig.leave(*(name for name in relays if name not in colluders))
     for _ in range(3):
-        assert len(seats(rig)) == 253 and not has_a_third(rig, sorted(colluders))
-        assert chance_of_a_third(253, len(rig.roster.relays()), 90) <= Fraction(1, 10**6)
+        assert least <= (size := len(seats(rig))) <= 253 and not has_a_third(rig, sorted(colluders))
+        assert chance_of_a_third(size, len(rig.roster.relays()), staying) <= Fraction(1, 10**6)
         rig.next_epoch()
 
 

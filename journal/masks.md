@@ -88,6 +88,8 @@ Now the `regex` library takes whatever RE2 can't. It backtracks, so a match gets
 - Its `$`, `\d`, `\w`, `\s` and `\b` are Python's, so they are spelt out. A property test compares both libraries, and found that POSIX's classes differ too.
 - A tester, a model, found that it looks at its clock only between instructions. A literal of 3,000 letters, or a run of a set of 3,000, took over 5 s on a short text. Each character to match is now an atomic group, and the search for a start is paid for.
   The worst of 25 such patterns then took 0.15 s and 94 MB. A pattern that must run through 100 KB takes 14 ms, and not 5.
+- On real processes, 32 tool calls with a pattern that ran out its time made other queries up to 0.17 and 0.46 s late, in two runs, since their checks shared turns of the loop. An answer that jurors pass now waits for a turn of its own.
+  In four runs, none of 96 queries with a deadline of 1.5 s was late, though the slowest took 1.48 s, and seven were refused.
 - It also takes patterns that are too large for RE2, which replaced our own opening of counts and narrowing of classes.
 - A clock differs among machines, so only gateways use it. Real hosts no longer read patterns at all, and the stand-in keeps to RE2.
 

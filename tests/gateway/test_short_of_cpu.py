@@ -14,7 +14,7 @@ from hearthnet.overlay.client.exchange import Exchange
 from hearthnet.overlay.wire.history import SentHistories
 from hearthnet.relay.crowding import Crowds
 from hearthnet.routing.conversations import Conversations
-from tests.gateway.rig import completed, failed, request, town, under_way
+from tests.gateway.rig import completed, failed, request, tool_request, town, under_way
 
 REPAIR_SECONDS = 0.005
 
@@ -59,6 +59,22 @@ def test_promise_1_a_lost_link_under_many_streams_is_repaired_a_stretch_at_a_tim
     assert spent[machine] > 10 * STRETCH_SECONDS
     assert max(b - a for a, b in pairwise(after_each_event)) < STRETCH_SECONDS + 2 * REPAIR_SECONDS
     network.finish(*readings)
+    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+
+
+def test_promise_1_answers_that_pass_together_are_checked_against_their_schemas_a_turn_apart(spent):
+    network = town()
+    machine, seconds = network.gateway.runtime, 0.1
+
+    def slow_pattern(text, finish):
+        spent[machine] += seconds
+
+    readings = [network.ask(tool_request(seed=seed), Options(misfit=slow_pattern)) for seed in range(12)]
+    assert network.world.run_until(lambda: spent[machine], 10)
+    after_each_turn = [spent[machine]]
+    hold_up(network, 0.5)
+    network.world.run_until(lambda: after_each_turn.append(spent[machine]), 20)
+    assert max(b - a for a, b in pairwise(after_each_turn)) < 1.5 * seconds
     assert all(isinstance(reading.endings[0], Completion) for reading in readings)
 
 

@@ -289,3 +289,13 @@ def test_a_branch_that_waits_for_its_trunk_keeps_no_cached_turn_behind_that():
     host, _, turn = talk_beside_a_long_reading()
     host.start(chat(prose("long", 15_000) + " And?"), "long")
     assert host.start(turn, "talk", patience=1.45).generation.wait < 1.25
+
+
+def test_prompts_that_feign_patience_leave_a_long_reading_the_time_that_audits_take():
+    host, judged = Host(), chat(prose("judged", 5000))
+    long = host.start(chat(prose("long", 25_000)), "long", patience=10.25)
+    for number in range(12):
+        host.start(chat(prose(f"junk {number}", 1200)), f"junk {number}")
+    host.engine.score(judged, reference(STANDIN, judged), (grades := []).append)
+    assert host.world.run_until(lambda: long.tokens, 30) and grades == [Grade.PASS]
+    assert host.world.time <= latest(long.generation.wait, 10.25)

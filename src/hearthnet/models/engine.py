@@ -77,14 +77,17 @@ class Busy(Exception):
         self.tokens = tokens
 
 
-def latest(wait: float, patience: float = inf) -> float:
+def overtaken(wait: float, patience: float) -> float:
     """The most that shorter prompts, by going ahead, may make of a wait that was announced.
 
-    It passes a short `patience` by little, since that is how long a staller can hold a query. A reading
-    of many seconds must also let audits have their turns, which take a third of the time.
+    It passes a short `patience` by little, since that is how long a staller can hold a query.
     """
-    overtaken = min(1.5 * wait + 0.2, max(patience + 0.1, 1.25 * patience - 0.15))
-    return max(overtaken, 1.7 * min(wait, patience) - 2)
+    return min(1.5 * wait + 0.2, max(patience + 0.1, 1.25 * patience - 0.15))
+
+
+def latest(wait: float, patience: float = inf) -> float:
+    """When a first token is late. A long reading must also give audits their turns, a third of the time."""
+    return max(overtaken(wait, patience), 1.7 * min(wait, patience) - 2)
 
 
 class EngineError(Exception):

@@ -2,17 +2,21 @@
 
 import random
 from collections import defaultdict
+from contextlib import suppress
 from itertools import pairwise
 
 import pytest
 
 from hearthnet.lab.ledgersim.cheap import CHEAP, CheapKey
 from hearthnet.lab.world import START_OF_TIME, Machine, World
+from hearthnet.ledger.bulletin import Wish
+from hearthnet.ledger.consensus import chain
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
 from hearthnet.ledger.follow.blocks import Block, Body, Certificate, Commit, Kind
 from hearthnet.ledger.follow.messages import Offer
 from hearthnet.ledger.roster import EpochSet
+from hearthnet.ledger.state import slots
 from hearthnet.ledger.state.book import Book, Priority
 from hearthnet.ledger.state.epochs import reveal_statement
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
@@ -21,6 +25,7 @@ from hearthnet.net.wire import Codec, encode
 from tests.ledger import cluster_rig
 from tests.ledger.book_rig import Rig, key
 from tests.ledger.test_book import some_transactions
+from tests.ledger.test_bulletin import asking
 
 BLOCK = Codec(Block)
 
@@ -153,3 +158,29 @@ def test_a_sudden_backlog_that_is_slow_to_run_delays_no_block(monkeypatch):
         lambda: all(ledger.roster.nodes[each.id].sealing_key == bytes([14]) * 32 for each in keys), 60
     )
     assert max(after - before for before, after in pairwise(commits)) < 4
+
+
+@pytest.mark.parametrize(
+    "limit",
+    [
+        chain.MAX_CHANGES_BYTES,
+        pytest.param(
+            1500, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is run again")
+        ),
+    ],
+)
+def test_a_stored_block_of_any_size_replays_alike_under_a_later_releases_quotas(limit, monkeypatch):
+    monkeypatch.setattr(chain, "MAX_CHANGES_BYTES", limit)
+    monkeypatch.setattr(slots, "MAX_SPONSORED", 2)
+    rig, lot = Led(hosts=20), random.Random(1)
+    rig.lead([rig.renewal(name) for name in rig.present], 2, lot)
+    rig.leader._snapshot()
+    rig.voter._snapshot()
+    rig.lead(
+        [asking(rig, f"h{n}", *(Wish(bytes([n, m, 0, 0]), b"t") for m in (0, 1))) for n in range(12)], 2, lot
+    )
+    before = rig.book.dump()
+    monkeypatch.setattr(slots, "MAX_SPONSORED", 8)
+    with suppress(chain.DivergenceError):
+        rig.leader.reload()
+    assert rig.book.dump() == before and len(rig.roster.bulletin) == 12

@@ -270,6 +270,28 @@ def test_two_gateways_later_turns_widen_a_text_if_they_are_long_or_many(tokens, 
     assert sum(wish.slots for wish in wishes) == slots
 
 
+def widenings_that_a_stranger_sees(tokens):
+    """The stranger sends a turn every 5 s. A drawn user sends one, of so many tokens, or none."""
+    trial, times, probe = Trial(Random(1)), [], step(10)
+    trial.ask(RULES, DECLARED)
+    trial.demand._ask = lambda wish: times.append(trial.world.time)
+    for tick in range(30):
+        trial.demand.count(RULES if tick else probe, claim(0))
+        if tokens and tick == 1:
+            trial.demand.count(step(tokens), claim(1))
+        trial.world.run(5)
+    return tuple(times)
+
+
+def test_a_stranger_who_watches_a_text_widen_learns_only_which_of_four_lengths_a_prompt_has():
+    assert len({widenings_that_a_stranger_sees(tokens) for tokens in range(500, 10_000, 500)}) <= 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stranger can be the other gateway")
+def test_a_stranger_cannot_make_the_ledger_show_when_one_drawn_user_sends_a_turn():
+    assert widenings_that_a_stranger_sees(3000) == widenings_that_a_stranger_sees(0)
+
+
 def test_agents_spread_over_all_hosts_though_a_vandal_has_filled_the_bulletin(all_drawn, monkeypatch):
     def working(number):
         return *application(0), Message("assistant", prose(f"work {number}", 3000)), Message("user", "Go on.")

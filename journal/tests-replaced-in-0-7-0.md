@@ -98,3 +98,12 @@ A tester, a model, read these changes after `06cc766c`.
 | `gateway/test_undecided.py`, a liar among five who reads | The same seed and 300 queries. It demanded that all be served, and was expected to fail. By the rule to refuse, it now demands right answers, named refusals and few readings |
 | `gateway/test_undecided.py`, the remedy for a deadlock | The tester's own change. Stricter: no restart, ten answers, and a liar who only doubts too |
 | `gateway/test_logprobs.py`, the longest answer | The tester's own change. It ends at a size and not a count, so it asks for 15,000 tokens and not 10,000 |
+
+## Documents, apps and memory
+
+| Test | Verdict |
+|---|---|
+| `api/test_ollama.py`, models can't be managed | `pull` left the list, since a served model can now be pulled. The others are refused as before |
+| `api/test_replies.py`, an oversized body | Stricter: three encodings for one. It missed that [the rest was still unpacked](documents-and-long-readings.md#a-second-tester), which now has a test |
+| `llama/test_memory.py`, the pool keeps to free memory | It expects the new default of 150,000 tokens beside a card, as closely as before |
+| `llama/test_pool.py` and `test_doubts.py` | They gained a sliding pool, which is held to what a hybrid is |

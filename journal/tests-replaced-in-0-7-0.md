@@ -23,6 +23,10 @@ It ran the restored cases, and those below that have figures, and judged the res
 
 | Test | Verdict |
 |---|---|
+| `ledger/test_seating.py` and `test_committee_bounds.py`, the odds of a draw | They take the committee's new size for 151, at the same one in a million. The night among 400 relays had given way to one among 600. Both now run, and pass |
+| `overlay/test_middles.py`, entries that slander | The list is sent once a link, since a second would now undo it. The limits are the same |
+| `ledger/test_follower.py`, a dripping relay, and `test_deltas.py`, a page's heads | The drip takes its one step from the archive, since a page's changes are now packed. The page is packed before the same checks |
+| `relay/test_survey.py`, changed by its tester | The names are kept in a sorted list and not a set. The same values are expected |
 | `ledger/test_hindrance.py`, any host that is served could be convicted | It has 140 seeds for 80, since one kind of case fell from 93 to 28. Seed 131 then failed, and the rig was changed: 15 s had passed with no door finding a dead host. The old rig fails on that seed under 0.6.0 too. Of 400 seeds, it fails today on one more, 304, with the same gap |
 | `llama/test_strict.py`, under a quarter fail | Three in five do, since bounds are no longer masked and the weights are random. Each is checked to be wrong |
 | `gateway/test_spent_readers.py`, a last carrier that pleads want of room | It moved to a network with standbys. In the old club, with one carrier dead and the other refusing, 0.6.0 served the call in 8 s. It now gets that carrier's refusal after 91 s, since no reader becomes a carrier early |

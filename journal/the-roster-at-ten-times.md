@@ -28,7 +28,7 @@ The pages alone come to 53.9. In the run of 58.7, tests competed with the crowd,
 
 We first stopped at the third row, since part of an epoch with the smaller bulletin had promised 50. A separate Huffman table for each column gained nothing, at 10 KB a page.
 
-Compression is on the wire only. Digests cover plain bytes, since two builds of zlib need not agree. A message may inflate eightfold at most, which bounds the work that a forger can cause.
+Compression is on the wire only. Digests cover plain bytes, since two builds of zlib need not agree. A message may inflate eightfold at most, and to no more than a page or a part, which bounds the work that a forger can cause.
 
 **What is left** is keys and digests. Keys that lasted two hours and not 90 minutes would save 5 MB, and open more to a thief. A gateway that nobody uses [rests](following.md#resting) after an hour anyway.
 
@@ -94,3 +94,24 @@ An entry now names up to a third of the relays, however many that is, and the de
 | **Only the numbers that have changed** | Chosen. 4 KB once for a link, and then 4 bytes a change |
 
 With a third dead, a real gateway sent 62 of 327 shares to dead middles, and now 0 of 318. The crowd wrote that list. A real entry's is tested on 3,000 scripted links.
+
+## A tester's findings
+
+A tester, a model that wrote none of this, read it and tried it on simulated nodes. It saw a test fail for each of these.
+
+| Find | Fix |
+|---|---|
+| A forged page of 800 KB took a gateway 3.9 s and 550 MB, since a table is unpacked before it can be checked | A table may be no larger than a page, which is 27 times less. A larger one goes plain |
+| A relay packed a page, in 39 ms, before it found that the link couldn't afford it. At 16 requests a second, one stranger's link could take three fifths of a core (computed) | The link pays for the plain bytes first |
+| A link whose three requests for parts were dropped was never asked again, while another dripped a part every 1.5 s | One that brings nothing for 2 s owes nothing. A large part that is still arriving counts as something, or a slow downlink would be asked for ever more |
+| An entry's list was cut to a third of the relays when it came. A gateway that knew only the founding relays then went on believing few, and one whose roster shrank believed too many | The third is taken at each use. A cell's work now follows its size, where an empty one had 10,000 numbers sorted |
+
+These held:
+
+- **Witnesses,** by reading. Who counts, and how many must, is unchanged, and a host that isn't asked still shows a later head when it attends.
+- **Odd values in a table,** such as maps for keys, bad text, dates and deep nesting, are a peer's fault or give bytes that the digest refuses.
+- **Lists of dead relays** can't be lost or reordered, since both ends forget them with the link.
+- **A committee of 151 that an earlier release drew** sits on. If a sixth leave, it grows to 253 in that epoch's order. That epoch then has two chances of one in a million, since its size changed after its seed was known.
+  Stored blocks replay by their effects, and draw nothing. One with over 512 KB of effects would be run again under today's rules. The largest in four of the crowd's runs had 255 KB.
+- **A club's blocks** cost the same. Four relays, six hosts and an idle gateway, as real processes, made 23 blocks in 45 s in each of three alternating runs.
+  Together they took 2.00, 1.93 and 1.89 s of CPU at `06cc766c`, and 1.95, 1.93 and 2.23 s at `f7828068`.

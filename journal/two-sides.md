@@ -38,7 +38,12 @@ Among 3,000 hosts, most of a light user's queries go to an operator who has yet 
 | **Clear each listed host's operator ahead of need, and note in memory who did read** | Chosen. A clean stop saves the notes. After a crash, all who were cleared count as readers. Only a first dial waits for the disk |
 
 The mark of a clean stop is an empty file, since a start must remove it, and a full disk allows that. The record is one file with a digest, replaced whole. SQLite would
-write less, but it drops a damaged log without a word, and here that is a leak. The price is about 100 KB written for each new operator among 3,000, while the gateway is awake (computed).
+write less, but it drops a damaged log without a word, and here that is a leak. The price was a whole record for each new operator: 1 MB among 30,000.
+
+So a large record is now written once for many newcomers. A write that is put off is safe for the same reason as a slow disk: what it takes away is gone at once, and what it grants waits.
+Any change to the address side is still written at once. Among 30,000 simulated hosts with 10% churn an hour, ten minutes took **4 writes and 4 MB, where they took 300 and 306 MB** (one run each).
+The cost is that up to 1 in 256 of a model's hosts can't read yet, for up to 15 minutes, and checks count them as honest, like the barred. We didn't build an appended log, whose lost tail would be a leak,
+or a plain timer, which would keep a gateway that wakes to a new roster from nine hosts in ten.
 
 | Trouble | What happens |
 |---|---|

@@ -62,7 +62,7 @@ about 26 blocks a minute. Making up the time would need blocks under 2 s apart, 
 
 `experiments/scale/seats.py` runs real seats on any number of machines. In a rehearsal on four crowded cores, 13 seats
 on 3 Mbit/s made 29.5 blocks a minute for 6,000 hosts, over 40 s. All held leases 7.1 s after a restart. While the crowd
-listed 1,000 texts a block, gaps reached 9 s. It has not run with 151 seats.
+listed 1,000 texts a block, gaps reached 9 s. [151 seats](large-runs.md#seats-on-capped-uplinks) made 28.9.
 
 ## What went wrong on the way
 

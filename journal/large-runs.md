@@ -118,3 +118,19 @@ At `f977e748`, on seed 7405 and 118 machines: one run of 18 minutes and 2,119,24
 
 **The question.** Blocks [in pieces](blocks-in-pieces.md) keep their pace in virtual time, where no seat takes CPU. Do 151 real seats on uplinks of 10 Mbit/s make 29 blocks a minute for 30,000 hosts, and return from a power cut?
 Each needs a core, so one machine has room for a fifth of them. `experiments/scale/seats.py` on 20 machines of eight cores takes about 45 core-hours.
+
+**The answer,** from one run of `529a23af` for 40 core-hours, with 50 ms added to each trip. The figures are of the 222 blocks after the crowd had listed its texts, with one epoch's turn.
+
+| | Measured | Target |
+|---|---|---|
+| Blocks a minute | **28.9** | 29 |
+| The longest gaps, s | 4.6, 4.1 and 3.9 | |
+| Running a block, s: p50, p90, p99 | 0.05, 0.12, 0.31. The slowest machine's p90 was 0.18 | 0.15 at p90 |
+| A block's age when a seat has it, s: p50, p99 | 0.73, 2.2 | |
+| One seat's upload, Mbit/s | 1.9 | Under 10 |
+| Lapsed leases | None | None |
+| From the restart to the first block, s | 9.0 | |
+| ... to a lease | 9.1 for 135 seats, and **19.1** for 16 | 15 |
+
+The machines were about a tenth busy, so a third of them would have done. No seat colluded, and there were no other relays. The power cut was a SIGKILL, and witnesses signed inside each seat's process.
+The 16 late seats had every block on time, so they waited for a lease and not for the ledger.

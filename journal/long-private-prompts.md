@@ -60,6 +60,9 @@ A throwaway model of one middling host chose the rule. It has 150,000 queries a 
 The last row would give stallers that time too. We first built the fifth. There a reading that had been delayed enough let nothing pass, not even a few words, which then blocked all behind them.
 So did a branch that waited for its trunk, until a prompt could pass a shorter one on its way to a longer.
 
+A tester, a model, found that prompts could also take the time that a gateway allows a long reading [for audits](bugs/a-long-prompt-among-audits-was-late.md). A dozen that feigned patience, and one audit of 2 s, made a reading of 10 s take 16.8 s, where 15 are allowed.
+They now get only the allowance for going ahead, which changes nothing under about 4 s. By reading, a false patience wins no place beyond the others' leeways, and audits keep their turns.
+
 ## Declined prompts
 
 A host read a declined prompt to its end, though its gateway counts on that for only 3 s. It then cached it like a conversation that had just been answered. On documents that was a tenth of all prefill.
@@ -78,7 +81,7 @@ One mark, from when a prompt is taken to have found another host, now serves for
 
 Wider slots took these texts past half of the hosts, and so into the draw of unlisted prompts, where fast hosts count less. That sent six long conversations in seven to middling hosts.
 It also raised the share of colluders who claim a middling speed from 20% to 23% (computed). So no speed counts in that lot either, and boasters get the same 20% as at any slots.
-Its own gain was not timed.
+Its own gain was not timed. **It was [taken out again](slots-by-load.md#what-a-tester-found),** since boasters read more at the peak. The figures below include it.
 
 ## Where that leaves it
 

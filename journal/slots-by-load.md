@@ -46,8 +46,7 @@ With [hedges](hedging.md) and the cache's later changes, the rule was then switc
 | Conversations read by `greedy+hoard+widen`, among 40 hosts, on seeds 5001 to 5009 | 18.7% | **20.3%** | 17.5% |
 | ... seconds of prefill a query | 0.126 | 0.136 | 0.133 |
 
-**So colluders who widen read more than before.** The rule added about 1.6 points on the first three of those seeds, and on the other six. We didn't find out why. Perhaps a text with more slots more often has a colluder among them, who may then widen it.
-Lower weights for the peak's turns would be the first thing to try.
+**So colluders who widen read more than before.** We guessed that a text with more slots more often has a colluder among them, who may then widen it. [The cause was another](#what-a-tester-found), and is gone.
 
 On real processes, 30 hosts with main memory ran once for each, on a busy machine. The peak had 0.82 s over 860 queries, and agents 1.27 s over 546. No answer failed or was wrong.
 
@@ -90,6 +89,36 @@ so a slot now stays while it would be one of a text a quarter wider. We didn't t
 `--age` sent only drawn prompts, so it left slots empty that two real hours would have filled. At full size a rare text has a prompt in 100 s, so a warm-up fills few. It now also sends three undrawn first turns for each slot.
 **That is a truer benchmark, and no gain of the product's.** In the simulator it took p99 from 0.93 to 0.91, and prefill from 0.163 to 0.154 s a query. Ageing also weighs the past's later turns.
 Neither change has been compared with really waiting, or run among hundreds of shards.
+
+## What a tester found
+
+The tester was a model that wrote none of this.
+
+**The colluders' gain came from the draw, and not from widening.** When every host is a slot, a boast of speed used to cost first choices. [An even draw](long-private-prompts.md#when-every-host-is-a-slot) had ended that,
+which took boasters from 8% to 16% of such a text's prompts. The demand rule then gave that draw more to decide. A throwaway model replayed one run's drawn turns on 20 layouts of slots: such texts had 27% of first turns under the old rule, and 37% under the new.
+Colluders who widen held 18.7% of the slots under the old rule and 18.6% under the new (each ±1.2, weighted by use). So a wish that no one can foresee would have mended an older leak, and not this one.
+
+These are `greedy+hoard+widen` among 40 hosts two hours old, with 100 s of warm-up and 60 s measured, on seeds 5001 to 5009. Each network was aged once, and then copied for each draw and claim. Gaps under a point are noise.
+
+| Conversations that colluders read, % | They boast | ... of which as a later turn's rival | They claim a middling speed | p99 with boasters |
+|---|---|---|---|---|
+| `06cc766c` | 16.8 | 0.4 | 17.8 | 0.90 |
+| With the even draw | 18.9 | 0.8 | 18.3 | 0.91 |
+| **Without it** | 17.3 | 0.9 | 18.1 | 0.89 |
+
+So the even draw is gone. The half point that is left is what [hedges](hedging.md) cost. Counting a host once, however many of a text's slots it has, gained nothing in the model: 18.5%.
+
+**A stranger could measure a drawn user's prompt.** Whether two turns earn a slot depends on the product of their weights, and the ledger shows it. A stranger who sent a turn every 5 s told 14 lengths apart, of 19 tried.
+Weights now have four steps. Agents' p99 was 1.37 s before, 1.36 with the steps, and 1.37 without the even draw too (40 hosts one hour old, so most of that tail was unlisted).
+The ledger still shows the stranger when such a user sends a turn. By our reading 0.6.0 showed that too, but only of first turns.
+
+**An author's chosen slots still last up to four epochs.** No seed that the author can't foresee exists sooner, so any gradual move lengthens their time: from 15 to 25 minutes on average (computed). An author who can reword the text could always choose again.
+
+| What held | How we know |
+|---|---|
+| 0.6.0's stored blocks replay alike | It wrote 100 blocks of wishes, through both deals and at its least quota. Today's code gave the same bulletin, allowances and head, since a store keeps a block's effects. **One with over 512 KiB of effects is run again instead,** and then stops the relay |
+| Sorted points give the same slots as ranking | 1,950 random cases, on rings of 48 to 299 hosts |
+| An undrawn prompt changes no more than before, and a later turn's byte means nothing to another host | By reading |
 
 ## Wrong guesses
 

@@ -111,3 +111,14 @@ A tester, a model, read these changes after `06cc766c`.
 | `api/test_replies.py`, an oversized body | Stricter: three encodings for one. It missed that [the rest was still unpacked](documents-and-long-readings.md#a-second-tester), which now has a test |
 | `llama/test_memory.py`, the pool keeps to free memory | It expects the new default of 150,000 tokens beside a card, as closely as before |
 | `llama/test_pool.py` and `test_doubts.py` | They gained a sliding pool, which is held to what a hybrid is |
+## Slots by load
+
+A tester, a model, read these changes after `06cc766c`.
+
+| Test | Verdict |
+|---|---|
+| `routing/test_redrawn_lots.py`, a later turn draws no lot | The rule is replaced. `test_later_turns_list_nothing` has the outcome |
+| `lab/test_past.py` | The past has later turns now. The same assertions hold of its first turns, with one more |
+| `routing/test_slots.py`, a text reaches its new slots | It waits two epochs longer after a deal, which is how long slots now move. The limit on hits is the same |
+| `ledger/test_bulletin.py`, `routing/test_duties.py`, `routing/test_router.py` | Only new arguments. No assertion changed |
+| `routing/test_router.py`, a middling claim wins no more when every host is a slot | The tester's own change. It went with the even draw, and would fail now. Its successor allows neither a boast nor a middling claim more than 0.6.0's draw gave it |

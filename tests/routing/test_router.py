@@ -313,13 +313,16 @@ def test_a_claim_of_speed_costs_first_choices_and_a_slow_host_gains_none(speed, 
     assert least < sum(network.first(chat("hi")).number < 40 for _ in range(2000)) / 2000 < most
 
 
-@pytest.mark.parametrize("width", [40, 200])
-def test_a_claim_of_a_middling_speed_wins_no_more_of_a_text_when_every_host_becomes_its_slot(width):
-    network = Network([host_record(n, "m", 6000 if n % 5 < 2 else 2500) for n in range(200)])
-    slots = network.widen(request := chat(DOCUMENT), width)
-    hosts = network.hosts.pool("m").members if slots.everywhere else map(slots.slot, range(slots.width))
-    fair = fmean(host.speed == 2500 for host in hosts)
-    assert fmean(network.first(request).speed == 2500 for _ in range(1000)) == pytest.approx(fair, abs=0.05)
+@pytest.mark.parametrize("speed", [2500, 25_000])
+def test_no_claim_of_speed_wins_more_of_a_text_that_every_host_holds_than_of_unlisted_prompts(speed):
+    network = Network(
+        [host_record(n, "m", speed if n < 30 else 6000 if n < 70 else 2500) for n in range(200)]
+    )
+    slots = network.widen(request := chat(DOCUMENT), 200)
+    listed, unlisted = (
+        fmean(network.first(each).number < 30 for _ in range(2000)) for each in (request, chat("hi"))
+    )
+    assert slots.everywhere and listed < unlisted + 0.03
 
 
 @pytest.mark.parametrize("claim", [400, 10**9])

@@ -64,10 +64,9 @@ class Pool:
         """As much of its claim as is believed. Identities are free, so an uninvited host is never fast."""
         return max(1, min(host.speed, self.fast_speed if host.member else self.median_speed))
 
-    def ranked(self, key: bytes, as_slots: bool = False) -> Iterator[Node]:
-        """The hosts in the order that these 16 bytes give them. In a lot among slots, no speed counts."""
-        uninvited, median = self._uninvited_weight(), self.median_speed
-        fast = median if as_slots else self.fast_speed
+    def ranked(self, key: bytes) -> Iterator[Node]:
+        """The hosts in the order that these 16 bytes give them."""
+        uninvited, median, fast = self._uninvited_weight(), self.median_speed, self.fast_speed
 
         def weight(host: Node) -> float:
             # A fast host is chosen as a spare too, and its cache is no larger. So a boast of speed loses

@@ -1,3 +1,5 @@
+*Its rule for pins and its early, double hedge were [taken back](#readers-come-first).*
+
 # One rule for hedging
 
 ## The problem
@@ -79,3 +81,7 @@ Seeds 1 to 5, on drafts such as `experiments/routing/hedge-options.patch`. Gaps 
 
 - We meant to delete every rule about pins, and to treat listed and unlisted prompts alike. Each cost too many readers, so a smaller form of both stays.
 - A query left its text's slots after a door and any decline, so one haggler could make it read the whole text. That now takes a named queue.
+
+## Readers come first
+
+Speed may not give colluders more to read, and the design above did. So one slot is believed again that it lacks its pin, an overdue token brings one rival, and every prompt has the same slack.

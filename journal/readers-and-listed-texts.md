@@ -24,7 +24,7 @@ Its hosts also `lie`, which read 27.7 under 0.4.0 on seeds 1 to 3.
 | **... and their declines start no race** | **27.1** | 1.39 | 3.5 | |
 
 **The price is a better staller.** An honest slot without its pin, beside a colluder with one, looks the same as a staller that feigns, beside an honest slot. So a gateway must either wait or ask the second.
-We chose to wait, since a reader outranks a delay. [That bug](bugs/a-staller-feigns-a-lost-pin.md) was later fixed, at that price.
+We chose to wait, since a reader outranks a delay. [That bug](bugs/a-staller-feigns-a-lost-pin.md) stays.
 
 We didn't build these:
 

@@ -97,12 +97,12 @@ for another bug.
 
 ## Kept by choice
 
+- [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [An upgrade goes on without the one relay that committed the last block](an-upgrade-goes-on-without-the-last-committer.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 
 ## Fixed
 
-- [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
 - [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)

@@ -55,7 +55,12 @@ def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
     assert simulate("flash")["busiest_host_to_mean"] < 2
 
 
-@pytest.mark.parametrize("cheat", ["modest+haggle", "modest+ambush", "modest+lull"])
+FEIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot may say that it has no pin")
+
+
+@pytest.mark.parametrize(
+    "cheat", ["modest+haggle", "modest+ambush", pytest.param("modest+lull", marks=FEIGNED)]
+)
 def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat):
     assert simulate("peak", age=3600, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
 

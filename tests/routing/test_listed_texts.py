@@ -78,15 +78,12 @@ def unpinned(request, slower=1):
     return Busy(slower * tokens / 2500, slower * tokens / 2500, tokens)
 
 
-def test_a_conversation_that_finds_two_slots_without_its_pin_stays_there_and_later_seeks_no_other_slot():
+def test_a_conversation_whose_slot_lacks_its_pin_stays_there_and_later_seeks_no_other_slot():
     slots, spares = (network := fresh()).widen(application(0), 3), []
     for number in range(20):
         first = (route := network.route(asked := application(number), router := network.router())).next()
         route.declined(first.host, unpinned(asked))
-        route.declined((second := route.next()).host, unpinned(asked))
-        readers, first = {first.host, second.host}, route.next()
-        assert first.host in readers
-        assert first.expected > unpinned(asked).wait > second.expected and not route.rival()
+        assert route.next().host == first.host and not route.rival()
         route.answered(first.host, "Yes.")
         route.close()
         later = replace(
@@ -97,6 +94,18 @@ def test_a_conversation_that_finds_two_slots_without_its_pin_stays_there_and_lat
         route.declined(first.host, Busy(2.5))
         spares.append(route.next().host)
     assert sum(host in slots for host in spares) < 3
+
+
+def test_a_slot_that_lacks_its_pin_is_given_our_estimate_and_not_the_time_that_it_names():
+    times = []
+    for slower in (0.9, 1.0, 1.1):
+        (network := fresh()).widen(asked := application(0), 8)
+        first = (route := network.route(asked)).next()
+        route.declined(first.host, unpinned(asked, slower))
+        back = route.next()
+        assert back.host == first.host
+        times.append(back.expected)
+    assert len(set(times)) == 1 and unpinned(asked).wait < times[0] < 2 * unpinned(asked).wait + 0.5
 
 
 def test_one_slot_cannot_hold_a_prompt_longer_than_any_host_could_an_unlisted_one():
@@ -111,11 +120,10 @@ def test_one_slot_cannot_hold_a_prompt_longer_than_any_host_could_an_unlisted_on
 
 def test_a_slot_that_stalls_is_no_longer_believed_that_its_text_is_unpinned():
     slots, failed = (network := fresh()).widen(asked := application(0), 8), set()
-    route = network.route(asked, usable=lambda host: host not in failed)
-    for _ in range(2):
-        route.declined(route.next().host, unpinned(asked))
-    failed.add(host := route.next().host)
-    route.failed(host, heard=True)
+    first = (route := network.route(asked, usable=lambda host: host not in failed)).next()
+    route.declined(first.host, unpinned(asked))
+    failed.add(route.next().host)
+    route.failed(first.host, heard=True)
     assert route.next().host in slots
 
 

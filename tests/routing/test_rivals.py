@@ -57,10 +57,10 @@ def test_after_a_stall_one_host_is_drawn_by_lot_and_two_for_their_speed():
     assert all(rival.tolerates is Crowding.BUSY for race in races for rival in race[1:])
 
 
-@pytest.mark.parametrize(("slots", "rivals"), [(0, 1), (8, 2)])
-def test_an_overdue_token_brings_one_rival_or_two_with_a_listed_text(slots, rivals):
+@pytest.mark.parametrize("slots", [0, 8])
+def test_an_overdue_token_brings_one_rival(slots):
     _, route, home, _ = at_home(slots=slots)
-    assert len({each.host for each in hedges(route)} - {home}) == rivals
+    assert len({each.host for each in hedges(route)} - {home}) == 1
     assert not hedges(route)
 
 
@@ -72,10 +72,10 @@ def test_a_home_that_has_evicted_a_conversation_races_one_spare(wait):
     assert home in hosts and len(set(hosts)) == len(hosts) == 2
 
 
-def test_a_declined_prompt_with_a_listed_text_races_two_spares():
+def test_a_declined_prompt_with_a_listed_text_races_one_spare():
     _, route, home, _ = at_home(slots=8)
     route.declined(home, Busy(0.6, 0.6))
-    assert len({each.host for each in runners(route) + hedges(route)} - {home}) == 2
+    assert len({each.host for each in runners(route) + hedges(route)} - {home}) == 1
 
 
 @pytest.mark.parametrize("slots", [0, 8])
@@ -91,12 +91,12 @@ def test_no_reading_time_that_a_host_names_delays_a_hedge(slots, reading):
 
 
 @pytest.mark.parametrize("slots", [0, 8])
-def test_a_query_that_has_met_two_queues_does_not_hedge(slots):
+def test_a_query_that_has_met_a_queue_does_not_hedge(slots):
     _, route, host, _ = at_home(slots=slots)
     for wait in (1.0, 1.1):
         route.declined(host, Busy(wait))
         host = route.next().host
-    assert not hedges(route)
+        assert not hedges(route)
 
 
 def test_a_query_beyond_its_gateways_share_does_not_hedge():
@@ -180,10 +180,11 @@ def test_whatever_is_said_a_race_is_small_has_only_usable_hosts_and_leaves_nothi
     route = network.route(LATER_TURN, router, lambda host: host.id not in failed)
     for _ in range(8):
         if isinstance(first := route.next(), Choice):
-            race = [first, *(hedges(route) if lots.random() < 0.5 else iter(route.rival, None))]
+            overdue = lots.random() < 0.5
+            race = [first, *(hedges(route) if overdue else iter(route.rival, None))]
             hosts = {each.host.id for each in race}
             assert len(hosts) == len(race) and hosts <= serving - failed
-            assert len(hosts - declined) <= (RUNNERS if failed or not declined else 2)
+            assert len(hosts - declined) <= (RUNNERS if failed else 1 + (overdue and not declined))
             assert len(declined - failed) < MAX_DECLINES or hosts <= declined
             for each in race:
                 if lots.random() < 0.5:

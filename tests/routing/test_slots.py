@@ -421,23 +421,14 @@ def test_a_popular_text_displaces_older_junk_in_little_over_an_hour(kept_up):
     assert trial.ask(RULES)[0] > 900
 
 
-def readers_of_a_text_that_no_slot_can_pin():
+def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers():
     network, rules = town(), Message("system", prose("long rules", 26_000))
     for _ in range(2):
         before = [host.queries for host in network.hosts.values()]
         asked = rules, Message("user", f"{before}?")
         network.finish(network.ask(Request("standin", asked, 1, max_tokens=1), Options(cache="public")))
         network.world.run(30)
-    return sum(host.queries > had for host, had in zip(network.hosts.values(), before, strict=True))
-
-
-def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_one_further_reader():
-    assert readers_of_a_text_that_no_slot_can_pin() <= 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One slot may be a staller that feigns this")
-def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers():
-    assert readers_of_a_text_that_no_slot_can_pin() == 1
+    assert sum(host.queries > had for host, had in zip(network.hosts.values(), before, strict=True)) == 1
 
 
 def test_a_text_that_never_fits_is_tokenized_only_a_few_times_in_its_day():

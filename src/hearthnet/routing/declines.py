@@ -13,8 +13,6 @@ STANDING_SECONDS = 3.0
 # A host that declines again and again counts as a new reader for this long. It outlasts a query's wait in an
 # overload, when every further reader would be wasted.
 NEW_READER_SECONDS = 6.0
-# One host's word may be a staller's. That the network has queues, or a text no pins, takes so many.
-WITNESSES = 2
 # A query's way back to a host, and the decline's way here, during which the host reads on.
 TRIP_SECONDS = 0.1
 # One host is believed that a prompt is this many times as long as its bytes suggest, and two that it has a

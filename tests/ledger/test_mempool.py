@@ -8,7 +8,7 @@ from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.consensus import mempool
 from hearthnet.ledger.consensus.mempool import Capacity, Inbox, Outbox, Queue, fitting
 from hearthnet.ledger.consensus.stamps import NonceDesk
-from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, Effects, Head
+from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, Body, Effects, Head
 from hearthnet.ledger.follow.merkle import Tree, climb
 from hearthnet.ledger.follow.messages import OFFER_BYTES, Offer
 from hearthnet.ledger.state.book import Priority
@@ -128,3 +128,11 @@ def test_a_stamp_climbs_to_the_head_wherever_its_batch_stands_in_the_block(befor
     effects = Effects(b"", b"", b"".join(roots), tree.crowns(), 0)
     ((_, stamp),) = desk.on_block(Head(1, 0, b"", b"", b""), effects)
     assert climb(nonce, stamp.path) == tree.root
+
+
+def test_what_the_last_block_took_of_an_early_offer_does_not_hold_up_the_rest():
+    inbox, taken = Inbox(), tuple(map(filler, range(mempool.MAX_DUDS_PER_RELAY)))
+    inbox.add(b"relay", Offer(2, ((*taken, b"finding"),), digest(b"taken")))
+    inbox.add(b"relay", Offer(2, (), digest(b"left")))
+    inbox.discard(Body(b"", b"", taken, (digest(b"taken"),)))
+    assert (list(inbox.urgent()), inbox.roots()) == ([b"finding"], (digest(b"left"),))

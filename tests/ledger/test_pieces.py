@@ -16,7 +16,7 @@ from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_TRANSACTIONS, Bl
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Piece, Proposal, Vote
 from hearthnet.ledger.records import quorum_of
 from hearthnet.net.wire import encode
-from tests.ledger.cluster_rig import Rig
+from tests.ledger.cluster_rig import Rig, restart
 
 ROOTS = 1000
 
@@ -185,3 +185,37 @@ def test_no_lease_lapses_when_the_whole_first_level_withholds_blocks(layered):
     rig.meddle = lambda one, _, sent: None if levels[one] == 1 and isinstance(sent, Blocks) else sent
     rig.convict(next(node for node in rig.relays if levels[node] == 2))
     assert not rig.world.run_until(lambda: not all(node.ledger.leased() for node in rig.relays), 40)
+
+
+@pytest.mark.parametrize("delay", [0.27, 0.5, 1.0])
+def test_a_relay_whose_blocks_come_too_late_for_its_offers_gets_bans_and_leases(layered, monkeypatch, delay):
+    monkeypatch.setattr(pieces, "SPARE_BYTES", 0)
+    rig, levels = layered
+    rig.fate = lambda sender, receiver, encoded: [(delay, encoded)]
+    rig.run(20)
+    door, restarted, *_ = (node for node in rig.relays if levels[node] == 2)
+    restart(restarted)
+    rig.accuse(door)
+    assert rig.world.run_until(lambda: rig.referee.verdicts, 30)
+    assert rig.world.run_until(restarted.ledger.leased, 30)
+
+
+def test_no_seat_passes_on_a_piece_of_a_view_that_it_has_left(large_blocks):
+    """A leader could let its turn pass, and then fill every uplink as the next one proposes."""
+    rig, held, passed = Rig(10).start().run(10), [], []
+
+    def hold_back(sender, receiver, message):
+        first = held[0][2].height if held else None
+        if isinstance(message, Proposal) and first in (None, message.height) and not message.view:
+            held.append((sender, receiver, message))
+            return None
+        if isinstance(message, Piece) and message.height == first:
+            passed.append(message.view)
+        return message
+
+    rig.meddle = hold_back
+    assert rig.world.run_until(lambda: held, 5)
+    assert rig.world.run_until(lambda: all(each.ledger.member.core.view for _, each, _ in held), 5)
+    for leader, seat, proposal in held:
+        rig.deliver(leader, seat, MESSAGES.encode(proposal))
+    assert rig.serves_within(4) and set(passed) == {1}

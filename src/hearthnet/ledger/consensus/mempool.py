@@ -16,7 +16,7 @@ from functools import partial
 from itertools import chain, islice
 
 from hearthnet.crypto.hashing import shuffled
-from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_ROOTS
+from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_ROOTS, Body
 from hearthnet.ledger.follow.messages import MAX_OFFERED, OFFER_BYTES, Offer
 from hearthnet.ledger.state.book import Book, Priority
 
@@ -184,6 +184,15 @@ class Inbox:
         roots = self._roots.setdefault(relay, [])
         if offer.root and len(roots) < MAX_ROOTS_PER_RELAY:
             roots.append(offer.root)
+
+    def discard(self, last: Body) -> None:
+        """Early offers may hold what the last block took, which would count among their relays' duds."""
+        taken = {*last.transactions, *last.roots}
+        for lanes in self._transactions:
+            for relay, lane in lanes.items():
+                lanes[relay] = tuple(each for each in lane if each not in taken)
+        for roots in self._roots.values():
+            roots[:] = (each for each in roots if each not in taken)
 
     def roots(self) -> tuple[bytes, ...]:
         return tuple(islice(in_turn(self._roots.values()), MAX_ROOTS))

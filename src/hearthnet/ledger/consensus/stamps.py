@@ -18,6 +18,8 @@ class NonceDesk:
     def __init__(self) -> None:
         self._waiting: dict[Sender, bytes] = {}
         self._batches: dict[bytes, tuple[Tree, dict[Sender, bytes]]] = {}
+        self._missed: dict[bytes, tuple[Tree, dict[Sender, bytes]]] = {}
+        """Those that the last block lacked. They may have been offered for the next too."""
 
     def add(self, sender: Sender, nonce: bytes) -> None:
         self._waiting[sender] = nonce
@@ -36,15 +38,19 @@ class NonceDesk:
 
     def on_block(self, head: Head, effects: Effects) -> Iterator[tuple[Sender, Stamp]]:
         """Stamp the nonces that a block includes. The others wait for the next block."""
-        batches, self._batches = self._batches, {}
+        newest, batches = self._batches, self._missed | self._batches
+        self._batches, self._missed = {}, {}
         outer = Tree(effects.crowns) if batches else None
         for root, (tree, batch) in reversed(batches.items()):
             above = _path_from(root, effects.roots, outer) if outer else None
-            for index, (sender, nonce) in enumerate(batch.items()):
-                if above is None:
-                    self._waiting.setdefault(sender, nonce)
-                else:
+            if above is not None:
+                for index, (sender, nonce) in enumerate(batch.items()):
+                    if self._waiting.get(sender) == nonce:
+                        del self._waiting[sender]
                     yield sender, Stamp(nonce, head.height, tree.path(index) + above)
+            elif root in newest:
+                self._missed[root] = tree, batch
+                self._waiting |= {each: nonce for each, nonce in batch.items() if each not in self._waiting}
 
 
 def _path_from(root: bytes, roots: bytes, crowns: Tree) -> Path | None:

@@ -51,6 +51,8 @@ It ran the restored cases, and those below that have figures, and judged the res
 
 | Tests | Verdict |
 |---|---|
+| `ledger/test_long_halts.py`, `lab/test_byzantine.py`, and the helpers of `lab/test_ledgersim.py` | A proposal's `block` is now its `parcel`, and the helpers pass options on. No limit, seed or assertion changed |
+| The shares of `life` and `clocks` in a campaign of `ledger` | Of 100 seeds they get 10 and 6, for 12 and 8, to make room for two new stories. Neither story changed, nor the seeds that the tests play |
 | Five files of `overlay/` on quotes, edits and the register, and its memory | Dead. Their texts are the cases of `test_reused_texts.py`. `gateway/test_memory.py` bounds what a prompt leaves |
 | The lot, in `test_epochs.py`, `test_held_models.py`, `test_abstention.py`, `test_judging.py` and `test_fetching.py` | Dead, or the rule that a member without a model counts as absent. A seeded test shows that lacking equals leaving. The peak holds a week, and not a day |
 | `llama/test_grammar.py`, `test_listed_values.py`, `test_spelt_values.py`, `test_any_order.py`, `test_form_finder.py` and `test_ranges.py` | Rule: a mask forbids no valid spelling. The same cases go through mask and gateway together. Whitespace and a second's decimals are freer |

@@ -1,6 +1,7 @@
 """A host that is late stays in the race with the next ones, and only the winner's tokens count."""
 
 from dataclasses import replace
+from itertools import takewhile
 
 import pytest
 from msgspec import structs
@@ -9,9 +10,11 @@ from hearthnet.gateway.outcome import State
 from hearthnet.gateway.query import LINGER_SECONDS
 from hearthnet.ledger.roster import serving
 from hearthnet.models.profiles import MID
+from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, StandinEngine
+from hearthnet.overlay.client.timing import LONGEST_PAUSE_SECONDS
 from hearthnet.routing.core import RUNNERS
-from tests.gateway.rig import cheat, completed, request, route_to, town, under_way
+from tests.gateway.rig import cheat, completed, request, route_to, tool_request, town, under_way
 from tests.gateway.test_short_of_cpu import hold_up
 
 DOCUMENT = "word " * 4000
@@ -177,3 +180,60 @@ def test_a_host_gets_the_time_to_read_the_long_answer_that_it_continues():
     network.machines[first.key.id].crash()
     assert len(completed(network, reading).hosts) == 2
     assert network.gateway.counters()["attempts_late_total"] == 0
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_host_that_is_only_overtaken_is_not_blamed_and_is_sent_nothing_more(forgets):
+    network = town(hosts=13, relays=30)
+    first = network.ask(request("word " * 200, max_tokens=4))
+    (home,) = (network.hosts[host] for host in completed(network, first).hosts)
+    histories, whole = home._streams.histories, []
+    restore = histories.restore
+
+    def forget(terms, salt, omitted, copy):
+        whole.append(not omitted)
+        return None if omitted and forgets else restore(terms, salt, omitted, copy)
+
+    histories.restore = forget
+    messages = (*first.request.messages, Message("assistant", first.text), Message("user", "So?"))
+    reading = network.ask(structs.replace(first.request, messages=messages))
+    assert network.world.run_until(lambda: reading.query.state is State.ASKING, 1)
+    (attempt,), replies = reading.query._race, []
+    attempt.on_reply = replies.append
+    assert network.world.run_until(lambda: reading.endings, 2) and attempt.open
+    del attempt.on_reply
+    for reply in takewhile(lambda _: attempt.open, replies):
+        attempt.on_reply(reply)
+    assert home.key.id not in completed(network, reading).hosts
+    assert whole == [False] and not attempt.open
+    assert network.gateway.client.health.available(home.key.id)
+    assert not network.gateway.counters()["audit_complaints"]
+
+
+def test_no_rival_is_asked_once_the_roster_cannot_be_relied_on():
+    network, reading = among_stallers()
+    assert network.world.run_until(lambda: reading.query.state is State.ASKING, 1)
+    network.gateway.ledger.leased = lambda: False
+    network.finish(reading)
+    assert network.gateway.counters()["attempts_total"] == 1
+
+
+def test_a_host_that_drips_one_token_is_left_and_its_answer_continued():
+    network = town(hosts=13, relays=30, builds=[cheat("brag+picky+drip")] * 2)
+    staller = next(host.key.id for host in list(network.hosts.values())[:2] if may_read(network, host))
+    route_to(network, staller)
+    reading = network.ask(request(max_tokens=20))
+    hosts = completed(network, reading).hosts
+    assert hosts[0] == staller != hosts[-1]
+    assert reading.pieces[1][0] - reading.pieces[0][0] < LONGEST_PAUSE_SECONDS + 1
+    assert not network.gateway.client.health.available(staller)
+
+
+@pytest.mark.parametrize("kind", ["picky", "picky+haggle", "picky+feign"])
+def test_a_tool_call_gets_past_a_staller(kind):
+    network = town(hosts=13, relays=30, builds=[cheat(f"brag+{kind}")] * 6)
+    readings = [network.ask(tool_request(f"Look {seed}.", seed)) for seed in range(6)]
+    assert network.world.run_until(lambda: all(each.endings for each in readings), 3)
+    assert any(step.cause == "late" for each in readings for step in each.query.trace.steps)
+    for each in readings:
+        completed(network, each)

@@ -106,7 +106,41 @@ A manual of 36 pages kept every word and line, with 12% more characters. It took
 No rule can end that, since one changed letter can give another valid file. The stricter check refused none of our whole files, but we had only eight.
 
 Two columns, ligatures, Chinese, Japanese, Hindi, Thai, turned text and a file with only an owner's password were read rightly. The lock file is what `make lock` writes, and the new packages have wheels for Windows, macOS and ARM64 Linux.
-Text under a drawn box or line is still sent as if it stood.
+
+## What can't be seen is not sent
+
+That tester found that text under a black box went to hosts. Now the page is drawn without its text and with it, at two pixels to a point, and a letter is sent only if that changes its place by over 40 of 255.
+One rule so covers boxes, pictures, readers' marks, clipping, white on white and text off the page. A scan's text has no ink, so it is sent wherever the page under it is not blank.
+
+| Option | Why not |
+|---|---|
+| Look for filled shapes over text | Not built. Each way of hiding needs its own case, and blending decides whether a shape hides |
+| Draw once, and ask whether a letter's place is blank | Not built, except for scans. A photograph or a label on the box is not blank |
+| Draw all the text at once | A white `(b)(6)` on the box vouches for what is under it. So texts that overlap are drawn apart |
+| Draw in grey | Loses red on a green as bright |
+
+| What went wrong on the way | Now |
+|---|---|
+| Asking for ink in both halves of a letter, against tails that stick out, lost the full stops of tiny and of pale text | What is 4 pixels high or less is judged whole, and small letters need less contrast |
+| In Chromium's print-out, a last `y` stuck out of its box at the side and below, and was sent | A letter beside a hidden one must show in its middle. Trimming every letter's sides instead lost a thin `r` |
+| A font with no shapes for its letters draws nothing, and so escaped the refusals for fonts | Those count hidden letters too. Letters that no font on the machine can draw are marked as hidden |
+
+That print-out lost its three hidden phrases and nothing else. It had gradients, highlights, 4 px, thin and pale letters, shadows, a watermark, Chinese, Hindi and Thai.
+Two manuals from pdfTeX, of 53 pages, lost one `>`, which is off its page. A made-up scan of 20 noisy pages lost only the three lines' parts under its box. No real scanner's or OCR program's file was tried.
+
+| Processor seconds, and MB | Before | Now |
+|---|---|---|
+| A manual of 36 pages | 0.77 to 0.81, 25 | 2.5 to 2.6, 52 |
+| 20 scanned pages, at 300 dots to the inch | 0.63 to 0.64, 55 | 2.7 to 2.8, 77 |
+| 500 pages of one line | 0.25 to 0.30, 26 | 2.3 to 2.5, 47 |
+| A page 5 m square | 0.15 to 0.16, 23 | 0.22, 91 |
+| 300 pages, 900,000 characters | 6.6 to 7.6, 28 | **23 to 24**, 43, with the limit lifted. It is now refused for its time |
+
+These are the least and most of three alternating runs, on a machine with more work than cores. So the 10 s now hold under a third as many full pages. We kept that limit, since files take turns.
+A page is drawn with at most 8 million pixels. One with 3,000 texts on one spot is refused for its memory.
+
+A form's entry is not looked at, unless the file calls it hidden, and a scan's text takes any pattern for its picture. Both are open.
+A line drawn through words is still not told. Underlines, tables' rules and pictures cross letters' places too, and we tried no rule for it.
 
 ## Two scripts that fail are no bugs
 

@@ -11,6 +11,7 @@ import anthropic
 import pytest
 
 from hearthnet.gateway.api import pdfs
+from hearthnet.gateway.api.pdf_lines import HIDDEN
 from hearthnet.gateway.api.pdf_text import MAX_PAGES
 from tests.gateway.api.front import MODEL
 
@@ -130,10 +131,82 @@ def test_words_that_a_reader_struck_out_are_named(front):
     assert read(front, pdf(lines, notes=notes)).endswith("[Struck out: not]")
 
 
-@pytest.mark.xfail(strict=True, reason="what is drawn over a page's text is not looked at")
-@pytest.mark.parametrize("over", [b"18 403 m 60 403 l S", b"18 395 60 15 re f"], ids=["line", "box"])
-def test_words_that_are_drawn_over_are_not_sent_as_if_they_stood(front, over):
-    assert read(front, pdf(says("Secret") + over)) != "[Page 1]\nSecret"
+@pytest.mark.xfail(strict=True, reason="a drawn line is not told from a rule or a picture")
+def test_words_with_a_line_drawn_through_them_are_not_sent_as_if_they_stood(front):
+    assert read(front, pdf(says("Secret") + b"18 403 m 60 403 l S")) != "[Page 1]\nSecret"
+
+
+SECRET, BOX = says("gypsy 47"), b"18 395 60 15 re f "
+OVER = b"/Rect [18 395 78 410] /QuadPoints [18 410 78 410 18 395 78 395]"
+HIDINGS = {
+    "box": (SECRET + BOX, b""),
+    "box that leaves the tails": (SECRET + b"18 399.5 60 15 re f", b""),
+    "box with a label": (SECRET + BOX + b"1 g " + says("WITHHELD"), b""),
+    "typed over": (SECRET + b"1 g " + BOX + b"0 g " + says("WITHHELD"), b""),
+    "picture": (SECRET + b"60 0 0 15 18 395 cm " + LOGO, b""),
+    "black on black": (BOX + b"0 0 0 1 k " + SECRET, b""),
+    "white on white": (b"1 g " + SECRET, b""),
+    "no ink": (b"3 Tr " + SECRET, b""),
+    "no ink, in a box": (b"3 Tr " + SECRET + b"10 395 60 15 re f", b""),
+    "off the page": (b"1 0 0 1 600 0 cm " + SECRET, b""),
+    "clipped": (b"0 0 9 9 re W n " + SECRET, b""),
+    "box that leaves the last letter's side": (says("gypsy") + b"18 398.6 24.5 15 re f", b""),
+    "a hidden field": (b"", b"<</Subtype /Widget /FT /Tx /T (a) /V (gypsy) /F 2 %s>>" % OVER),
+    "a hidden comment": (b"", b"<</Subtype /Text /Contents (gypsy) /F 32 %s>>" % OVER),
+    "a reader's box": (SECRET, b"<</Subtype /Square /IC [0 0 0] %s>>" % OVER),
+    "a reader's black highlight": (SECRET, b"<</Subtype /Highlight /C [0 0 0] %s>>" % OVER),
+}
+
+
+@pytest.mark.parametrize("how", HIDINGS)
+def test_what_cannot_be_seen_is_not_sent_and_its_place_is_marked(front, how):
+    drawn, notes = HIDINGS[how]
+    text = read(front, pdf(placed((9, 20, 500, b"Name")) + drawn, notes=notes))
+    assert text.startswith("[Page 1]\nName\n") and HIDDEN in text
+    assert not set("gyp47") & set(text.removeprefix("[Page 1]").replace("Highlighted", ""))
+    assert ("WITHHELD" in text) == (b"WITHHELD" in drawn)
+
+
+@pytest.mark.parametrize("page", [b"/Rotate 90", b"/Rotate 180", b"/CropBox [9 99 300 700]"])
+def test_a_box_takes_only_its_own_words_on_a_turned_or_cropped_page(front, page):
+    file = pdf(says("Pay Smith today") + b"37 395 24.5 15 re f", notes=b"] %s /Spare [" % page)
+    assert read(front, file).split() == f"[Page 1] Pay {HIDDEN} today".split()
+
+
+WORDS = 'A "fine" line: x = 1.5, i_j - done.'
+SHOWINGS = {
+    "white on black": b"0 0 600 800 re f 1 g " + says(WORDS),
+    "red on a green as bright": b"0 .5 0 rg 0 0 600 800 re f 1 0 0 rg " + says(WORDS),
+    "pale": b".7 g " + says(WORDS),
+    "tiny": b".3 0 0 .3 0 0 cm " + says(WORDS),
+    "outlined": b".1 w 1 Tr " + says(WORDS),
+    "drawn twice": says(WORDS) * 2,
+}
+
+
+@pytest.mark.parametrize("how", SHOWINGS)
+def test_what_can_be_seen_is_sent(front, how):
+    assert read(front, pdf(SHOWINGS[how])) == f"[Page 1]\n{WORDS}"
+
+
+STRIPES = b"q 600 0 0 800 0 0 cm BI /W 400 /H 1 /BPC 1 /CS /G ID %s EI Q " % (b"\x55" * 50)
+
+
+def test_a_scan_s_text_is_sent_except_where_its_picture_is_blacked_out(front):
+    layer = b"3 Tr " + placed((9, 20, 500, b"Name"), (9, 20, 400, b"Smith"))
+    assert read(front, pdf(STRIPES + layer + BOX)) == f"[Page 1]\nName\n{HIDDEN}\n[Pictures are left out]"
+
+
+COVERED = {
+    "entry": pdf(says("Town:"), notes=b"4 0 R <</Subtype /Square /IC [0 0 0] /Rect [0 0 99 20]>>"),
+    "scan": pdf(placed((9, 20, 500, b"Town:")) + b"3 Tr " + says("Oslo") + STRIPES),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="entries are not looked at, and any pattern passes for a scan")
+@pytest.mark.parametrize("what", COVERED)
+def test_a_covered_entry_or_scan_is_not_sent(front, what):
+    assert "Oslo" not in read(front, COVERED[what])
 
 
 def in_ascii85(packed):
@@ -163,6 +236,7 @@ UNREADABLE = {
     "nameless": (pdf(says("abcdefgh", "Nameless")), "fonts of page 1"),
     "arabic": (pdf(says("aaaa", "Arabic")), "right to left"),
     "blank": (pdf(b""), "no text"),
+    "all hidden": (pdf(SECRET + BOX), "no text that can be seen"),
     "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
     "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
     "garbled": (pdf(says("One"), says("Two")).replace(zlib.compress(says("Two"))[-9:], bytes(9)), "damaged"),

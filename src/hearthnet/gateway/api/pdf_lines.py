@@ -15,6 +15,7 @@ from typing import NamedTuple
 from pypdfium2 import raw
 
 UNKNOWN = "\ufffd"
+HIDDEN = "[Hidden text is left out]"
 # In the widths of a usual letter: from one letter to the next across a wide gap, and the most padding.
 _WIDE, _LAST_COLUMN = 4, 200
 
@@ -28,9 +29,9 @@ class _Letter(NamedTuple):
     size: float
 
 
-def page_text(page: object) -> str:
-    """`page` is PDFium's handle for a page's text."""
-    if not (letters := list(_letters(page))):
+def page_text(page: object, hidden: set[int]) -> str:
+    """`page` is PDFium's handle for a page's text. Each run of `hidden` characters becomes one mark."""
+    if not (letters := list(_letters(page, hidden))):
         return ""
     steps = [b.along - a.along for a, b in pairwise(letters) if not b.gap and b.along > a.along]
     width, margin = median(steps or [5.0]), min(each.along for each in letters)
@@ -57,15 +58,19 @@ def page_text(page: object) -> str:
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def _letters(page: object) -> Iterator[_Letter]:
+def _letters(page: object, hidden: set[int]) -> Iterator[_Letter]:
     """Their places are measured along their own lines, which may be turned."""
     x, y, turn, gap, level = c_double(), c_double(), raw.FS_MATRIX(), "", None
+    text = ""
     for at in range(raw.FPDFText_CountChars(page)):
         code = raw.FPDFText_GetUnicode(page, at)
         hyphen = code == 2 and raw.FPDFText_IsHyphen(page, at)  # It stands for the line's end too.
         named = not raw.FPDFText_HasUnicodeMapError(page, at)
         if named and code in (9, 10, 13, 32):
             gap += chr(code)
+            continue
+        if at in hidden and text == HIDDEN:
+            gap = ""
             continue
         raw.FPDFText_GetCharOrigin(page, at, x, y)
         if y.value != level:  # Asking this of every letter would take twice as long.
@@ -74,5 +79,6 @@ def _letters(page: object) -> Iterator[_Letter]:
             cos, sin = turn.a / scale, turn.b / scale
             size = abs(raw.FPDFText_GetFontSize(page, at)) * hypot(turn.c, turn.d)
         text = "-" if hyphen else chr(code) if named and 32 <= code <= sys.maxunicode else UNKNOWN
+        text = HIDDEN if at in hidden else text
         yield _Letter(gap, text, x.value * cos + y.value * sin, y.value * cos - x.value * sin, size)
         gap = "\n" * hyphen

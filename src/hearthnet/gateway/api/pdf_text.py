@@ -2,6 +2,7 @@
 
 PDFium is C++ that reads strangers' files, and one page can take it any time and memory. So it never runs
 inside a gateway. What a reader would see and the text lacks is either marked in its place, or refused.
+What a reader would not see is left out, and marked.
 """
 
 import ctypes
@@ -19,7 +20,8 @@ import pypdfium2
 import regex
 from pypdfium2 import raw
 
-from hearthnet.gateway.api.pdf_lines import UNKNOWN, page_text
+from hearthnet.gateway.api.pdf_lines import HIDDEN, UNKNOWN, page_text
+from hearthnet.gateway.api.pdf_sight import Sight
 
 MAX_PAGES = 500
 MEMORY_BYTES = 1 << 30
@@ -28,6 +30,8 @@ MEMORY_BYTES = 1 << 30
 _FEW_CHARACTERS, _SCAN_PIXELS = 200, 500_000
 # A page with no text and more shapes than this is not blank. Its letters may have been drawn as outlines.
 _FEW_SHAPES = 8
+# PDFium follows drawings within drawings less deep than this.
+_DEEPEST = 100
 # The share of a page's characters that may be unknown. Fonts often don't name bullets and signs.
 _UNKNOWN_SHARE = 0.2
 # A stream that is said to be compressed, perhaps under ASCII85 as ReportLab writes them.
@@ -70,12 +74,12 @@ def _pages(data: bytes) -> Iterator[str]:
     for number, page in enumerate(document, 1):
         raw.FORM_OnAfterLoadPage(page, form)
         text = _text(page, number, form)
-        found |= bool(text)
+        found |= bool(text.replace(HIDDEN, "").strip())
         yield f"[Page {number}]\n{text}".strip()
         raw.FORM_OnBeforeClosePage(page, form)
         page.close()
     if not found:
-        raise _Refused("it has no text.")
+        raise _Refused("it has no text that can be seen.")
     if document.count_attachments():
         yield "[Attached files are left out]"
 
@@ -94,43 +98,53 @@ def _check_streams(data: bytes) -> None:
 
 def _text(page: pypdfium2.PdfPage, number: int, form: object) -> str:
     letters = page.get_textpage()
-    text = page_text(letters.raw)
-    length = len(" ".join(text.split()))
-    if text.count(UNKNOWN) > _UNKNOWN_SHARE * length:
+    parts = list(page.get_objects(max_depth=_DEEPEST))
+    texts = [each.raw for each in parts if each.type == raw.FPDF_PAGEOBJ_TEXT]
+    hidden = Sight(page, texts).unseen(letters.raw) if texts else set()
+    text = page_text(letters.raw, hidden)
+    whole = page_text(letters.raw, set()) if hidden else text  # A font at fault may also draw nothing.
+    length, seen = (len(" ".join(each.replace(HIDDEN, "").split())) for each in (whole, text))
+    if whole.count(UNKNOWN) > _UNKNOWN_SHARE * length:
         raise _Refused(f"the fonts of page {number} don't say what their letters are. Run OCR on it first.")
-    backwards = sum(unicodedata.bidirectional(each) in ("R", "AL") for each in text)
+    backwards = sum(unicodedata.bidirectional(each) in ("R", "AL") for each in whole)
     if backwards > _UNKNOWN_SHARE * length:  # PDFium reverses some such words, and the order of others.
         raise _Refused(f"page {number} is written from right to left, which is not read reliably.")
-    drawn = list(page.get_objects([raw.FPDF_PAGEOBJ_IMAGE, raw.FPDF_PAGEOBJ_PATH]))
+    drawn = [each for each in parts if each.type in (raw.FPDF_PAGEOBJ_IMAGE, raw.FPDF_PAGEOBJ_PATH)]
     sizes = [each.get_px_size() for each in drawn if each.type == raw.FPDF_PAGEOBJ_IMAGE]
-    scanned = length < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
-    if scanned or (not text and (sizes or len(drawn) > _FEW_SHAPES)):
+    scanned = seen < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
+    if scanned or (not seen and (sizes or len(drawn) > _FEW_SHAPES)):
         raise _Refused(f"page {number} is a scan or a picture. Run OCR on it, or leave that page out.")
     marks = {"[Pictures are left out]": sizes, "[Right-to-left words may be out of order]": backwards}
-    return "\n".join((text, *_notes(page, letters, form), *(mark for mark in marks if marks[mark])))
+    return "\n".join((text, *_notes(page, letters, hidden, form), *(mark for mark in marks if marks[mark])))
 
 
-def _notes(page: pypdfium2.PdfPage, letters: pypdfium2.PdfTextPage, form: object) -> Iterator[str]:
+def _notes(
+    page: pypdfium2.PdfPage, letters: pypdfium2.PdfTextPage, hidden: set[int], form: object
+) -> Iterator[str]:
     """A form's entries and readers' comments, which are no part of a page's text."""
     for at in range(raw.FPDFPage_GetAnnotCount(page)):
         note = raw.FPDFPage_GetAnnot(page, at)
         kind = raw.FPDFAnnot_GetSubtype(note)
-        if kind in _MARKINGS:
-            yield f"[{_MARKINGS[kind]}: {' '.join(_marked(note, letters))}]"
+        shown = not raw.FPDFAnnot_GetFlags(note) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW)
+        if shown and kind in _MARKINGS:
+            yield f"[{_MARKINGS[kind]}: {' '.join(_marked(note, letters, hidden))}]"
         if kind == raw.FPDF_ANNOT_WIDGET:
-            yield _entry(form, note)
+            yield _entry(form, note) if shown else HIDDEN
         elif said := _string(partial(raw.FPDFAnnot_GetStringValue, note, b"Contents")):
-            yield f"[Comment: {said}]"
+            yield f"[Comment: {said}]" if shown else HIDDEN
         raw.FPDFPage_CloseAnnot(note)
 
 
-def _marked(note: object, letters: pypdfium2.PdfTextPage) -> Iterator[str]:
+def _marked(note: object, letters: pypdfium2.PdfTextPage, hidden: set[int]) -> Iterator[str]:
     """By the middle of each marked line, since a whole one touches its neighbours."""
     for at in range(raw.FPDFAnnot_CountAttachmentPoints(note)):
         raw.FPDFAnnot_GetAttachmentPoints(note, at, box := raw.FS_QUADPOINTSF())
         xs, ys = (box.x1, box.x2, box.x3, box.x4), (box.y1, box.y2, box.y3, box.y4)
         edge = (max(ys) - min(ys)) / 5
-        yield letters.get_text_bounded(min(xs), min(ys) + edge, max(xs), max(ys) - edge).strip()
+        left, bottom, right, top = min(xs), min(ys) + edge, max(xs), max(ys) - edge
+        boxes = map(letters.get_charbox, hidden)
+        covered = any(x0 <= right and left <= x1 and y0 <= top and bottom <= y1 for x0, y0, x1, y1 in boxes)
+        yield HIDDEN if covered else letters.get_text_bounded(left, bottom, right, top).strip()
 
 
 def _entry(form: object, note: object) -> str:

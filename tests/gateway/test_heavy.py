@@ -6,6 +6,7 @@ from statistics import median
 import pytest
 
 from hearthnet.gateway import display
+from hearthnet.gateway.outcome import Options
 from hearthnet.host.stream import Stream
 from hearthnet.models.engine import Token
 from hearthnet.overlay.server.inbox import Call
@@ -59,6 +60,15 @@ def test_a_dead_path_pauses_a_busy_gateways_text_for_under_one_and_a_half_second
     [path] = [path for circuits in network.gateway.client._circuits.values() for path in circuits.values()]
     network.machines[path.middle.id].pause()
     assert len(completed(network, reading).hosts) == 1 and 0.5 < gaps(reading)[-1] < 1.5
+
+
+def test_links_are_told_for_as_long_as_a_deadline_is_near():
+    network, seen = town(), []
+    network.ask(request(max_tokens=600), Options(deadline=15))
+    for seconds in 3, 3, 10:
+        network.world.run(seconds)
+        seen.append(network.gateway.runtime.clock.deadline_near)
+    assert seen == [False, True, False]
 
 
 @pytest.mark.parametrize("frame", range(2, 8))

@@ -45,7 +45,7 @@ class Deadlines:
         self.near: dict[Deadline, None] = {}
 
     def watch(self, deadline: Deadline) -> None:
-        self.near[deadline] = None
+        self.near[deadline], self.clock.deadline_near = None, True
         self.clock.watch(self._on_tick, SAMPLE_SECONDS)
 
     def _on_tick(self) -> bool:
@@ -53,7 +53,8 @@ class Deadlines:
         # Guard: test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients
         if self.near and TURNS * turn > SAMPLE_SECONDS:
             self._expire_early(self.clock.now(), turn)
-        return bool(self.near)
+        self.clock.deadline_near = bool(self.near)
+        return self.clock.deadline_near
 
     def _expire_early(self, now: float, turn: float) -> None:
         nearest = sorted(self.near, key=lambda each: each.at)

@@ -46,6 +46,8 @@ class Clock:
         """`slept` gives the seconds so far that `now` has counted, and that `set_timer` may not have."""
         self.lag = Lag()
         """Sampled while someone watches with a tick of at most `SAMPLE_SECONDS`."""
+        self.deadline_near = False
+        """Whether a client must soon be told something, so that short turns matter more than all else."""
         self._now, self._slept, self._set_timer = now, slept, set_timer
         self._timers: dict[_Timer, Timer] = {}
         self._watchers: dict[Callback, float] = {}

@@ -8,6 +8,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
+from hearthnet.net.clock import Clock
 from hearthnet.net.lag import STRETCH_SECONDS
 
 # From accepting a connection to the last byte of a refusal. An empty turn takes microseconds.
@@ -18,9 +19,11 @@ CATCH_UP, MOST_STRETCHES = 2, 10
 
 
 class Stretches:
-    def __init__(self, loop: asyncio.AbstractEventLoop, now: Callable[[], float], rests: bool = True) -> None:
-        """Unless it `rests`, each turn of the loop has a stretch."""
-        self._loop, self._now, self._rests = loop, now, rests
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, now: Callable[[], float], clock: Clock | None = None
+    ) -> None:
+        """A gateway gives its `clock`. Elsewhere each turn of the loop has a stretch."""
+        self._loop, self._now, self._clock = loop, now, clock
         self._end: float | None = None
         self._worked_at = 0.0
         self.waiting: deque[Callable[[], bool]] = deque()
@@ -37,7 +40,7 @@ class Stretches:
         """The first piece is done however long it takes."""
         owed = min(CATCH_UP * rested, MOST_STRETCHES * STRETCH_SECONDS)
         self._end = self._now() + max(STRETCH_SECONDS, owed)
-        self._loop.call_soon(self._rest, FREE_TURNS if self._rests else 0)
+        self._loop.call_soon(self._rest, FREE_TURNS if self._clock else 0)
         self._step()
         self._work(self._end)
         self._worked_at = self._now()
@@ -57,4 +60,5 @@ class Stretches:
         elif turns:
             self._loop.call_soon(self._rest, turns - 1)
         else:
-            self._begin(self._now() - self._worked_at if self._rests else 0.0)
+            catches_up = self._clock and not self._clock.deadline_near
+            self._begin(self._now() - self._worked_at if catches_up else 0.0)

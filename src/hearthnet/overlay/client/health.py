@@ -58,8 +58,7 @@ class Health:
 
     def heard(self, peer: bytes) -> None:
         """It is not away, though it may go on resting for having been so."""
-        if peer in self._away:  # Each frame comes here, and `pop` costs many times as much.
-            del self._away[peer]
+        self._away.pop(peer, None)
 
     def unheard(self) -> list[bytes]:
         """The peers that were lately away, and have said nothing since. Some are due for another try."""

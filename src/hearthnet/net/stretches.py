@@ -15,7 +15,7 @@ from hearthnet.net.lag import STRETCH_SECONDS
 FREE_TURNS = 8
 # If other work fills those turns, the next stretch is so many times as long as they took, up to so many usual
 # stretches. Otherwise new queries would take the core from the streams of those that are under way.
-CATCH_UP, MOST_STRETCHES = 2, 10
+CATCH_UP, MOST_STRETCHES = 2, 20
 
 
 class Stretches:

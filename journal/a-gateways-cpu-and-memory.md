@@ -3,7 +3,7 @@
 **Problem.** Under 0.6.0 (commit `25a1af8b`), the record of readers took 28 to 46% of a gateway's CPU, and grew by 4.5 KB a prompt. [The two sides](two-sides.md) replace it.
 The targets were 0.6 of the CPU at 500 tokens and 0.45 at 6,000, a median first token under 0.3 s at 100 queries a second, and memory that levels off.
 
-**Memory levels off. On a quiet machine each target for CPU was met in one run of three, and that for the first token in none.** Nothing was tuned for speed.
+**Memory levels off. On a quiet machine each target for CPU was met in one run of three, and that for the first token in none.** [Two later changes](#a-full-core) save about 6%, and halve the longest pauses on a full core.
 
 ## CPU
 
@@ -58,6 +58,41 @@ A quarter of the stacks were cut, so the shares are too low, and ciphers that re
 
 No function takes over 6%. The cost follows the number of frames and of events, so fewer of those is the next thing to try. A study of 0.6.0, with each change alone, found that gaps between frames
 that grow to 1.6 s saved 11%, and whole frames to the client above 128 streams 5%. Cython on 39 hot modules saved nothing.
+
+## A full core
+
+These are single runs of `experiments/heavy.py` at 500 tokens, on five cores of a machine whose load was 20 to 55 on 32. A query took 11 to 15 ms there, so 100 a second was often half again too many. Every answer was right.
+
+Hedging, logprobs and reading notices had added 2 to 4%: 14.9 and 16.2 ms at `06cc766c`, beside 15.5 and 16.6, at 40 and 45 queries a second.
+
+**Cause of the long pauses.** We printed each link's unread bytes every second. Once reads went by slices, they got a third to a half of the core, since new requests filled the [free turns](short-turns.md#design).
+Frames then waited for a second, so the gateway took their paths for dead. It sent 200 to 350 rounds of new shares a second, for a fifth of its core, and closed links to its entries.
+
+Now the next stretch is twice as long as those turns took, up to 0.1 s. New queries wait, and not streams. Beyond 256 open queries, text also leaves every 0.4 s and not every 0.2.
+
+| At 100 a second | p99 of each stream's longest pause, s | Median first token, s |
+|---|---|---|
+| Before, `94c314ea` | 2.14, 2.61, 1.42 | 4.0, 5.1, 7.6 |
+| Fewer writes alone | 1.90 | 3.3 |
+| Catching up alone, for up to 0.05 s | 0.89 | 3.3 |
+| Both | 0.97, 1.21, 1.05 | 0.3, 4.3, 3.6 |
+| ... and not while a deadline is near | 1.58, 1.64, 1.36 | 5.7, 7.1, 3.6 |
+| **... and for up to 0.1 s, `a5612cb5`** | 0.91, 1.18 | 5.5, 5.1 |
+
+The first token follows the machine's load more than the design: in the run with 0.3 s, a query took 10.9 ms. We didn't separate the fifth row's load from its design.
+
+| CPU of each change alone, side by side at 45 a second | Before, ms | After |
+|---|---|---|
+| Fewer writes. The median stream's longest pause rose from 0.30 to 0.45 s | 17.1 | 16.0 |
+| A cheaper look-up of the host's health at each frame, with catching up, which does little at that rate. The look-up was dropped | 15.5 | 15.6 |
+
+**Catching up at all times probably made endings later.** In `experiments/lateness.py` on two crowded cores, with long answers, long streams and a burst, 4 of 24 runs had late endings, against 2 of 22 before.
+They had up to 16 late queries, against 2. A stretch only as long as the free turns was no better. So a gateway keeps its short stretches while any deadline is within 10 s.
+Side by side with that, one of eight runs had late endings (4, by up to 0.39 s), and two of eight without catching up (1 and 35, by up to 0.52 s).
+
+**What stands in the way.** Of the loop's samples at a full core, 13% check signatures, about 20 a query, and 8% seal shares. Writing to clients takes 9%, playing text out 7%, choosing a host 7%, and all timers 3%.
+Frames of one answer wait together only when the gateway is 0.4 s behind, so one check for several would save nothing before then. The ending of an answer of 300 tokens takes 5%, so its passes were left as they are.
+We guess that 0.6 of 0.6.0's CPU in every run needs fewer frames, or a second process. A gateway's clocks still don't count the wait of unread bytes.
 
 ## Memory
 

@@ -20,6 +20,7 @@ late timers could run for 20, and new requests for 20 more. So a client waited f
 - A relay or a host has no client to tell, so there each read [has a stretch of its own](#only-gateways-share).
 - A stretch is 5 ms, for links, timers and requests alike.
 - When links have used theirs up, the loop gets eight free turns, which take microseconds if they are empty. A client then waits for about one stretch, and not for seven.
+- If other work fills those turns, and no deadline is near, the next stretch [is longer](a-gateways-cpu-and-memory.md#a-full-core).
 - A prompt is outlined in a thread by its size.
 
 ## What each change gave
@@ -53,7 +54,7 @@ The other loads, such as 20,001 messages in each API, 512 tools, huge schemas an
 
 - Two of the last column's 5,200 queries were late, by up to 0.29 s. Some work is still done in one piece: ending an answer of 130,000 tokens takes about 0.1 s of CPU, and a garbage collection took 0.03 s.
 - `fixed/deadline_missed_in_burst` had no late ending in five runs on two cores, three of them beside two busy loops. But it also wants some of its long answers to complete, and none does, on two cores or on four. So it still fails, as under 0.6.0.
-- A gateway whose core is full takes in new requests while its streams wait. [Their pauses](a-gateways-cpu-and-memory.md) are then longer.
+- While a deadline is near, a gateway whose core is full takes in new requests while its streams wait. [Their pauses](a-gateways-cpu-and-memory.md#a-full-core) are then longer.
 - A gateway's clocks don't count the wait of unread bytes, so it might hold that against a host. Nobody has tried that, or a host at its limit.
 
 **Tests.** `test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free` and `test_the_loop_does_not_hash_a_long_conversation`.

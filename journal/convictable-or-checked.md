@@ -1,3 +1,5 @@
+*Its limits for a blunder and a drift are replaced by [each model's own](audits-with-experts.md).*
+
 # Convictable, or checked
 
 This replaces the rule of [One token is no proof](one-token-is-no-proof.md).

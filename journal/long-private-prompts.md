@@ -1,3 +1,5 @@
+*Its even draw where every host is a slot was [taken back](slots-by-load.md#what-a-tester-found).*
+
 # Long private prompts: a cached turn goes first
 
 ## The problem

@@ -1,3 +1,5 @@
+*Its first design, which masked a pattern's characters, is replaced: patterns are only checked.*
+
 # Masks
 
 **Problem.** A mask takes away the tokens that a schema forbids. A model that is denied its next token writes another value, which fits, passes its audit, and is wrong.

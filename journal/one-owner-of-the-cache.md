@@ -1,3 +1,5 @@
+*Where memory is short, its keeping of all that a sliding window has passed is [replaced](memory-that-fits.md#windows).*
+
 # One owner of the cache
 
 This replaces the shelves of [the cache in the pool](the-cache-in-the-pool.md), and the tree of [one scheduler](one-scheduler.md).

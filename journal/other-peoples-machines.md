@@ -1,3 +1,5 @@
+*Its erasure code for two shares is replaced by [one for any number](blocks-in-pieces.md#the-code).*
+
 # Other people's machines
 
 ## The erasure code

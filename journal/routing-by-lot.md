@@ -1,3 +1,5 @@
+*Its limit of a tenth on overtaking is [replaced](long-private-prompts.md#the-order).*
+
 # Routing by lot
 
 *In part replaced: first turns now go by [listed texts](listed-texts.md), and trouble brings [races](races.md).*

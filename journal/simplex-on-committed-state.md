@@ -1,3 +1,5 @@
+*Its whole proposals, and seats that feed every other relay, are replaced by [blocks in pieces](blocks-in-pieces.md).*
+
 # Simplex, one height at a time, with votes sent to the leader
 
 *The code, scripts and commands named here are those of commit `707f28b`.*

@@ -106,7 +106,7 @@ These are `greedy+hoard+widen` among 40 hosts two hours old, with 100 s of warm-
 | With the even draw | 18.9 | 0.8 | 18.3 | 0.91 |
 | **Without it** | 17.3 | 0.9 | 18.1 | 0.89 |
 
-So the even draw is gone. The half point that is left is what [hedges](hedging.md) cost. Counting a host once, however many of a text's slots it has, gained nothing in the model: 18.5%.
+So the even draw is gone. The half point that was left is what [hedges](hedging.md) cost, before part of them was [taken back](hedging.md#readers-come-first). Counting a host once, however many of a text's slots it has, gained nothing in the model: 18.5%.
 
 **A stranger could measure a drawn user's prompt.** Whether two turns earn a slot depends on the product of their weights, and the ledger shows it. A stranger who sent a turn every 5 s told 14 lengths apart, of 19 tried.
 Weights now have four steps. Agents' p99 was 1.37 s before, 1.36 with the steps, and 1.37 without the even draw too (40 hosts one hour old, so most of that tail was unlisted).

@@ -1,3 +1,5 @@
+*Its refusal of PDFs is replaced by [reading them](documents-and-long-readings.md).*
+
 # Working with the apps that people have
 
 **Problem.** A tester, a model, tried 0.4.0 with common apps. Ollama's clients got a bare 404. LangChain's batches, `n: 2` and text documents were refused.

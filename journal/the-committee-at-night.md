@@ -1,6 +1,6 @@
-# The committee at night
+*Over 318 relays, its 151 seats and their figures are replaced by [a committee of up to 253](nights-at-ten-times.md).*
 
-The committee now [grows to 253 seats](nights-at-ten-times.md), which replaces the figures here for over 318 relays.
+# The committee at night
 
 **Problem.** Colluders are 15% of the peak and never sleep. The list of relays could shrink until they were just under a third of it, and a lot of 151 then
 [gave them a third](bugs/colluders-hold-a-third-at-night.md) in up to a quarter of the epochs. The aim is once in a million.

@@ -106,6 +106,8 @@ A tester, a model that wrote none of this, read it and tried it on simulated nod
 | A link whose three requests for parts were dropped was never asked again, while another dripped a part every 1.5 s | One that brings nothing for 2 s owes nothing. A large part that is still arriving counts as something, or a slow downlink would be asked for ever more |
 | An entry's list was cut to a third of the relays when it came. A gateway that knew only the founding relays then went on believing few, and one whose roster shrank believed too many | The third is taken at each use. A cell's work now follows its size, where an empty one had 10,000 numbers sorted |
 
+**Open:** a page that names another parent is unpacked first, and then taken for another branch's, so its sender keeps its link and can repeat it.
+
 These held:
 
 - **Witnesses,** by reading. Who counts, and how many must, is unchanged, and a host that isn't asked still shows a later head when it attends.

@@ -1,3 +1,5 @@
+*Its pace of 16 relays a round is replaced by [asking in proportion](the-roster-at-ten-times.md#witnesses).*
+
 # Witnesses
 
 *In part replaced: [every recovery and waiver now needs a witness](counted-witnesses.md).*

@@ -1,6 +1,7 @@
 """Promises 4 and 5 on a follower: a lease means a fresh roster, whatever relays and clocks do."""
 
 from collections import Counter
+from contextlib import suppress
 from dataclasses import replace as replace_field
 from functools import partial
 from unittest.mock import Mock
@@ -29,6 +30,7 @@ from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import Judged
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
 from hearthnet.net.runtime import PeerError
+from hearthnet.net.wire import encode
 from tests.ledger.cluster_rig import Rig, restart
 
 
@@ -444,6 +446,21 @@ def test_a_link_that_lost_requests_for_parts_is_asked_again_while_another_drips(
     rig.meddle = meddle
     restart(follower, disk={})
     assert rig.serves_within(10)
+
+
+@pytest.mark.xfail(strict=True, reason="A page is unpacked before its parent is compared")
+def test_an_entry_cannot_have_a_page_that_does_not_chain_unpacked_again_and_again(monkeypatch):
+    rig, unpacked, unpack = followed().run(40), [], squeeze.unpack
+    ledger, archive = rig.followers[0].ledger, rig.relays[0].ledger.chain.archive
+    page = archive.heads(ledger.height - 1, ledger.height - 1)
+    step = page.steps[0]
+    head = replace(ledger.head, height=ledger.height + 1, parent=bytes(len(ledger.head.parent)))
+    forged = replace(page, steps=(replace(step, head=head),), packed=squeeze.pack([encode([])]))
+    monkeypatch.setattr(squeeze, "unpack", lambda *given: unpacked.append(1) or unpack(*given))
+    with suppress(PeerError):  # That would close the link.
+        for _ in range(100):
+            ledger.on_message(ledger._courier.links[0], MESSAGES.encode(forged))
+    assert len(unpacked) < 10
 
 
 def test_a_relay_packs_no_page_that_a_link_has_not_paid_for(monkeypatch):

@@ -1,4 +1,4 @@
-*Its rule for pins and its early, double hedge were [taken back](#readers-come-first).*
+*Its rule for pins and its early, double hedge were [taken back](#readers-come-first), with most of the gains under "Results".*
 
 # One rule for hedging
 
@@ -84,4 +84,51 @@ Seeds 1 to 5, on drafts such as `experiments/routing/hedge-options.patch`. Gaps 
 
 ## Readers come first
 
-Speed may not give colluders more to read, and the design above did. So one slot is believed again that it lacks its pin, an overdue token brings one rival, and every prompt has the same slack.
+Two rules meet here: a reading time that a host names never delays a hedge, and speed may not give colluders more to read. The design above broke the second. A tester, a model, looked for a way to keep both.
+
+**There is none for a slot that says it lacks its pin.** An honest slot under junk and a staller send the same decline, so a gateway must wait or ask another host.
+
+| Evidence that one host doesn't control | Why we didn't build it |
+|---|---|
+| The gateway's own earlier hits on the text | Light gateways have few, and under junk they come from colluders |
+| Asking random members whether they are short of room | Anyone can work out a text's slots, and send junk only there |
+| Asking another slot, without the prompt | A colluder says yes |
+
+So readers win. One slot is believed again, and gets the gateway's estimate for the whole prompt, whatever number it names. That left some of the excess, and two more changes took the rest.
+These are readers a query, on seeds 1 and 2, with 50 or 60 hosts:
+
+| Each adds to the one above | `spoil` | Aged, `lie` | Aged, `betray`: p99 |
+|---|---|---|---|
+| The design above (`94c314ea`) | 1.69 | 1.043 | |
+| One slot is believed | 1.47 | 1.043 | |
+| One rival for an overdue token, and none after any queue | 1.41 | 1.038 | 1.54 |
+| A listed text gets the same slack as other prompts | | 1.024 | 1.66 (one seed) |
+| For comparison, races on the same networks | 1.41 | 1.028 | 1.66 (one seed) |
+
+Rivals by lot alone changed nothing (1.044). The next table is **simulated** on 60 hosts and fresh seeds: 31 to 33 for its first three rows, and 31 and 32 for the others.
+Each cell is `06cc766c`, and then this routing on the networks of `94c314ea`, which also have wider slots and a new scheduler.
+
+| | Colluders read, % | Further, % | Readers | Prefill | p99, s |
+|---|---|---|---|---|---|
+| `spoil` (the design above: 36.8, 16.8, 1.74, 0.85, 3.21) | 31.7, 29.2 | 11.5, 9.7 | 1.44, 1.38 | 0.90, 0.76 | 3.71, 3.32 |
+| New (the design above: 23.1, 2.6, 1.21, 0.46, 2.71) | 22.8, 21.6 | 2.7, 2.6 | 1.21, 1.18 | 0.49, 0.45 | 2.81, 2.68 |
+| Aged, `modest` | 18.7, 17.7 | 0.6, 0.4 | 1.02, 1.01 | 0.13, 0.12 | 1.03, 0.92 |
+| `lie` | 16.3, **18.0** | 2.0, 1.5 | 1.03, 1.02 | 0.14, 0.13 | 1.19, 0.83 |
+| `betray` | 14.3, **17.1** | 2.0, 1.4 | 1.08, **1.10** | 0.14, 0.13 | 1.54, 1.41 |
+| `modest+haggle` | 20.3, 17.5 | 1.1, 0.4 | 1.12, 1.07 | 0.13, 0.11 | 1.48, 1.12 |
+| `modest+lull` | 19.6, 19.2 | 1.2, 0.7 | 1.16, 1.13 | 0.15, 0.15 | 3.54, **3.20** |
+
+The two higher shares are first lots (14.8 and 16.6, 13.5 and 15.9), which no hedge touches. Two seeds can't tell luck from the wider slots.
+
+**The price is most of hedging's gain.** Feigning stallers have 3.2 s again, where the design above gave them about 1. A host that accepts and stalls is now overdue only just before it fails.
+With races put back on the same networks, p99 was 1.36 s under `betray` and 1.27 among hagglers. So what is left is a little time and 0.05 readers among hagglers, and one rule for a table of five.
+
+## What the tester tried
+
+- **A rival was asked under a lapsed lease,** since only a query's first attempt checked that. Fixed.
+- **An overtaken host could ask for the history** that its request had left out, and get it after the query had ended. Fixed. Lost shares of the request itself are still sent once more, and no ban stops that.
+- An overtaken host that answers in its time is not blamed or probed, and its stream ends at its first token.
+- **Overloads are no deeper.** On 16 simulated hosts and one seed, 92.5% completed at three times the load and 24.6% at ten times, against races' 92.0% and 25.0%. Readers were 3.7 and 3.8, against 3.5 and 3.7.
+- Short tool calls get past accepting, haggling and feigning stallers in 2 s on whole nodes. We did not try long ones, trusted jurors, or a starved real gateway.
+- **`drip` is the best staller.** With 2 of 14 real hosts giving one token, an answer's longest pause was 8.6 s at p90 and 10.3 s at p99 (one run of 292 queries, on busy cores). All were right.
+  A first token's time doesn't show it. A stream may pause for 8 s so that its host can serve an audit, and light gateways learn too little to avoid a host.

@@ -124,3 +124,15 @@ A tester, a model, read these changes after `06cc766c`.
 | `routing/test_slots.py`, a text reaches its new slots | It waits two epochs longer after a deal, which is how long slots now move. The limit on hits is the same |
 | `ledger/test_bulletin.py`, `routing/test_duties.py`, `routing/test_router.py` | Only new arguments. No assertion changed |
 | `routing/test_router.py`, a middling claim wins no more when every host is a slot | The tester's own change. It went with the even draw, and would fail now. Its successor allows neither a boast nor a middling claim more than 0.6.0's draw gave it |
+
+## Hedging
+
+| Test | Judgement |
+|---|---|
+| `routing/test_slots.py`, a text that no slot can pin, and two of `routing/test_listed_texts.py` | Weaker: they allowed a second reader. Restored unchanged, and [the system is fixed](hedging.md#readers-come-first) |
+| `routing/test_rivals.py`, whatever is said a race is small | Weaker. It allows one new host until a failure, which is less than in 0.6.0, and a second only when a first choice is overdue |
+| `routing/test_rivals.py`, a declined prompt with a listed text races two spares | The tester's own change. It now races one, which is a reader fewer |
+| `gateway/test_late.py`, `among_stallers` | As strict. Three stallers are its premise, and the old seed happened to draw an honest fourth host |
+| `gateway/test_query.py`, a host that stalls is left soon | As strict. Counting waits over 0.5 s tightens the limit of twelve, and loosens only the check that a staller was met |
+| `lab/test_routesim.py`, stallers under `lull` | Expected to fail again, as in 0.6.0 |
+| `gateway/test_busy_jurors.py`, slow jurors and a batch | **Weaker**, by the tester's own change: seed 1 [is now expected to fail](bugs/overdue-audits-send-prompts-to-slow-jurors.md), and seed 2 is added |

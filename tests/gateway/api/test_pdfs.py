@@ -297,16 +297,18 @@ def test_a_file_that_takes_too_long_is_refused(front, monkeypatch):
         read(front, slow())
 
 
-@pytest.mark.parametrize(("headers", "status"), [({"Hearthnet_Deadline": "2"}, 504), ({}, 503)])
-def test_a_reading_holds_up_no_other_query_and_ends_with_its_request(
-    front, children, monkeypatch, headers, status
-):
-    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 3)
+def test_a_reading_holds_up_no_other_query(front, children):
     with ThreadPoolExecutor() as pool:
-        reply = pool.submit(front.send, "/v1/messages", asked(slow()), **headers)
+        reply = pool.submit(front.send, "/v1/messages", asked(slow()))
         while not children and not reply.done():
             threading.Event().wait(0.01)
         assert front.chat(messages=[{"role": "user", "content": "a"}] * 9000).status == 200
         assert children[0].poll() is None
-        assert reply.result().status == status
+        children[0].kill()
+
+
+@pytest.mark.parametrize(("headers", "status"), [({"Hearthnet_Deadline": "2"}, 504), ({}, 503)])
+def test_a_reading_ends_with_its_request(front, children, monkeypatch, headers, status):
+    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 3)
+    assert front.send("/v1/messages", asked(slow()), **headers).status == status
     assert children[0].wait(2) == -9

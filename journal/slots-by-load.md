@@ -108,6 +108,9 @@ These are `greedy+hoard+widen` among 40 hosts two hours old, with 100 s of warm-
 
 So the even draw is gone. The half point that was left is what [hedges](hedging.md) cost, before part of them was [taken back](hedging.md#readers-come-first). Counting a host once, however many of a text's slots it has, gained nothing in the model: 18.5%.
 
+On new seeds, 5011 to 5017, `06cc766c` and `a00192e6` had 19.2 and 16.7% with boasters, and 19.4 and 18.6% with a middling claim. Their p99 with boasters was 0.79 and 0.85 s.
+Without the even draw, agents had 0.84 s against 0.88, and private documents **0.90 against 0.78,** with 7% more prefill (40 hosts, seeds 7621 to 7623).
+
 **A stranger could measure a drawn user's prompt.** Whether two turns earn a slot depends on the product of their weights, and the ledger shows it. A stranger who sent a turn every 5 s told 14 lengths apart, of 19 tried.
 Weights now have four steps. Agents' p99 was 1.37 s before, 1.36 with the steps, and 1.37 without the even draw too (40 hosts one hour old, so most of that tail was unlisted).
 The ledger still shows the stranger when such a user sends a turn. By our reading 0.6.0 showed that too, but only of first turns.

@@ -51,7 +51,21 @@ six experts after 231, and the looper after 530. None was dropped, no honest hos
 ## A second reading
 
 A tester, who was a model, read the rules and ran nothing. A record without limits is graded as in 0.6.0, and no fail rests on the new limits. A token after a steered one could count as a blunder, which is fixed.
-The rule for three tokens stays, so a user's answer can drop a looper. To frame a host by it, one seed must give three tipped tokens each a quiet fingerprint and a gross margin.
+The rule for three tokens stayed at first, so a user's answer could drop a looper.
+
+## Three tokens only suspend
+
+To frame a host by that rule, one seed must give three tipped tokens each a gross margin and a fairly quiet fingerprint. No search has done so. But one token's reached 19.5 and was still climbing, and a drop is for good.
+
+| Option | |
+|---|---|
+| Spare the models whose own limits are under the usual ones | So are those of a dense model whose margin's tolerance is over 0.8, and older records have none |
+| A new entry in the record | Older records would stay exposed |
+| **Ask the weights' file whether it has experts** | The record's digest fixes the file, so all jurors agree, and no record changes |
+
+With experts, the three tokens are now a gross slip: a rationed suspension for a user's answer, and a drop for a probe's. Dense models are graded as before.
+A user's answer still drops its host for an exact error, such as a false text, or a gross one in most of 24 different tokens, which no search moves.
+The next host still calls such tokens wrong when it is asked to continue them. This was tested on a tiny model with planted margins, and Granite was not run again.
 
 ## What is left
 

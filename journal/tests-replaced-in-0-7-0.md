@@ -136,3 +136,12 @@ A tester, a model, read these changes after `06cc766c`.
 | `gateway/test_query.py`, a host that stalls is left soon | As strict. Counting waits over 0.5 s tightens the limit of twelve, and loosens only the check that a staller was met |
 | `lab/test_routesim.py`, stallers under `lull` | Expected to fail again, as in 0.6.0 |
 | `gateway/test_busy_jurors.py`, slow jurors and a batch | **Weaker**, by the tester's own change: seed 1 [is now expected to fail](bugs/overdue-audits-send-prompts-to-slow-jurors.md), and seed 2 is added |
+
+## A deadlock's remedy and the longest answer with logprobs
+
+A tester changed these two in `b8c5b0eb`, so another model read them.
+
+| Test | Verdict |
+|---|---|
+| `gateway/test_undecided.py`, the remedy for a deadlock | Stricter in its outcome: no restart, and ten passed answers. But it no longer checked the refusal's code, and it swapped the framing cheat at the usual audit rate for a planted grade with every answer audited. The code is checked again, and the old setting is a test of its own, without the restart. Both pass |
+| `gateway/test_logprobs.py`, the longest answer | As strict. The prompt is the same, the ending is exact, and the limit is checked against the tokens' own sizes. Neither version sends a request of the full 1 MiB, which the test before it covers by sums |

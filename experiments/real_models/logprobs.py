@@ -1,6 +1,6 @@
 """Do honest logprobs pass, for usual requests and crafted ones, and which false ones don't?
 
-    python experiments/real_models/logprobs.py [--model NAME] [--requests N] [--kinds usual short long]
+    python experiments/real_models/logprobs.py [--model NAME] [--requests N] [--kinds usual probe short long]
 
 Each answer is graded with and without its logprobs, from one reading. The host writes with drafts, and
 reads in shorter slices than the juror. The crafted requests are those of `crafted.py`.
@@ -16,6 +16,7 @@ from crafted import craft
 from honest import QUESTIONS, SUBJECTS
 from msgspec.structs import replace
 
+from hearthnet.audit.prompts import as_a_user_sends, logprobs_request
 from hearthnet.cli import options
 from hearthnet.lab.cheats.kinds import invented
 from hearthnet.models.llama import odds
@@ -48,6 +49,7 @@ def lowered(nats):
 
 KINDS = {
     "usual": usual,
+    "probe": lambda: as_a_user_sends(model, logprobs_request(model, lot.randbytes(32)), 0),
     "short": lambda: craft(lot, model.name, "forgettable", 0),
     "long": lambda: craft(lot, model.name, "forgettable", 1900),
 }
@@ -98,9 +100,11 @@ if __name__ == "__main__":
         for kind in args.kinds:
             grades, worst = defaultdict(Counter), Counter()
             for _ in range(args.requests):
-                [answer] = driver.answer(host, [request := replace(KINDS[kind](), logprobs=20)])
+                request = KINDS[kind]()
+                request = replace(request, logprobs=request.logprobs or 20)
+                [answer] = driver.answer(host, [request])
                 for name, found in weigh(
-                    request, answer, HONEST | LIES if kind == "usual" else HONEST
+                    request, answer, HONEST | LIES if kind in ("usual", "probe") else HONEST
                 ).items():
                     grades[name][found.grade(model.tolerances).name] += 1
                     worst[name] = max(worst[name], found.excess(model.tolerances))

@@ -80,3 +80,21 @@ The cost is that an honest juror which gives no finding for two minutes brings r
 | 7 present of 20, the fewest that stay open | **All of the last 300 were refused.** No check is safe enough there to lift a doubt. It is an expected failure |
 
 By reading, a plain answer's pass releases nothing that is held. Not tried: a liar that makes itself look absent to jurors' messages alone.
+
+`test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load` is the expected failure for the silent juror's first 110 s. It writes 41 of 50 answers.
+
+## The deepest night
+
+Seven are present of 20, three of them doubt everything, and every answer is audited. Each row is one simulated run, on the test's seed.
+
+| | Queries counted | Colluders wrote | Honest hosts wrote | Refused or failed |
+|---|---|---|---|---|
+| `06cc766c`, before the rule | The last 150 of 300 | 146 | 0 | 4 |
+| With the rule | The last 50 of 100 | 0 | 0 | 50 |
+| Tried: a host that no more than 15% of the peak have doubted is merely unchecked | The last 50 of 100 | 24 | 5 | 21 |
+
+So the refusal replaced a leak, and no service that was sound. The ledger stays open, and a gateway with no such doubts is served.
+
+The attempt lost. An honest host's six jurors are three and three, so its lesser check mostly ends undecided, and colluders still wrote 24 of the 29 answers that completed.
+It would also ease the check of a cheat that only three honest jurors have read. Three doubters beside four honest hosts look just like three honest ones beside four cheats, unless the gateway trusts the 15% to the last seat.
+A rule that did would have to hear every juror on each answer, and pass on a tie. That was not built.

@@ -208,10 +208,18 @@ def test_a_deadlock_ends_by_the_remedy_that_its_refusal_names(says):
     liar = next(iter(network.hosts))
     network.hosts[liar].juror._grade = lambda job, done: done(says) or nothing
     network.gateway.auditor.lottery.draws = lambda *_: True
-    assert "expel" in ask_in_turn(network, 60)[-1].endings[0].message
+    refusal = ask_in_turn(network, 60)[-1].endings[0]
+    assert refusal.code == "no_jury" and "expel" in refusal.message
     expel(network, liar)
     for each in ask_in_turn(network, 10):
         assert completed(network, each).audit is AuditState.PASSED
+
+
+def test_a_deadlock_that_a_framing_juror_brings_at_the_usual_audit_rate_ends_so_too():
+    network, liar = five_people_with_a_liar(2)
+    assert ask_in_turn(network, 60)[-1].endings[0].code == "no_jury"
+    expel(network, liar)
+    completed(network, network.ask(request(max_tokens=5)))
 
 
 def test_one_silent_juror_among_five_people_does_not_write_every_answer_and_is_named():
@@ -223,6 +231,22 @@ def test_one_silent_juror_among_five_people_does_not_write_every_answer_and_is_n
     assert all(getattr(each, "code", "") == "no_jury" and liar.hex()[:8] in each.message for each in endings)
     expel(network, liar)
     completed(network, network.ask(request(max_tokens=5)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Overdue cases bar the others before any tie")
+def test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load():
+    network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
+    liar = next(iter(network.hosts))
+    network.hosts[liar].juror._grade = lambda job, done: done(None) or nothing
+    network.gateway.auditor.lottery.draws = lambda *_: True
+    readings = []
+    for seed in range(50):
+        readings.append(network.ask(request(f"Question {seed}", seed, max_tokens=5)))
+        network.world.run(2)
+    network.finish(*readings)
+    # Its share is a third. A refusal would do, since it shows no one the prompt.
+    written = sum(liar in getattr(each.endings[0], "hosts", ()) for each in readings)
+    assert written <= len(readings) / 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No check is safe enough to lift their doubts")

@@ -3,13 +3,16 @@
 A host is silent only if it gives several probes neither a token nor a refusal, and all the while is heard
 promptly on every ping. The pings show that the host, its link and the juror's own paths were working. So a
 host that is busy, absent, asleep, cut off, short of processor time, or on a slow or full link, is not silent.
+
+A host whose answer passes is asked once more, for logprobs. Each juror asks both ways, since a lie that only
+some of them saw would reach no quorum.
 """
 
 from collections.abc import Callable
 from functools import partial
 
 from hearthnet.audit.messages import PING
-from hearthnet.audit.prompts import as_a_user_sends, made_up_request, probe_request
+from hearthnet.audit.prompts import as_a_user_sends, logprobs_request, made_up_request, probe_request
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Opinion
@@ -62,6 +65,7 @@ class Probe:
         self._score = score
         self._done = done
         self._stalls = 0
+        self._passed = False
         self._query: list[Timer] = []
         self._ping: Timer | None = None
 
@@ -72,6 +76,8 @@ class Probe:
         model, seed = self._client.ledger.roster.models[host.model], self._runtime.random(32)
         repeat = made_up_request(model, seed, REPEAT_WORDS, REPEAT_TOKENS)
         request = repeat if self._stalls else probe_request(model, seed)
+        if self._passed:
+            request = logprobs_request(model, seed)
         request = as_a_user_sends(model, request, self._client.ledger.time)
         prefill = estimate_tokens(request) / max(1, host.speed)
         patience = min(MAX_PATIENCE_SECONDS, PATIENCE_SECONDS + 2 * prefill)
@@ -88,9 +94,9 @@ class Probe:
         transcript = attempt.transcript()
         if transcript and self._score:
             self._stop()
-            self._score(transcript, lambda grade: self._end(_OPINIONS.get(grade)))
+            self._score(transcript, self._on_grade)
         # Guard: test_a_host_whose_queue_is_jammed_is_not_silent
-        elif transcript or attempt.declined or end not in _STALLS:
+        elif transcript or self._passed or attempt.declined or end not in _STALLS:
             self._end(None)
         else:
             self._query[1].cancel()
@@ -99,6 +105,13 @@ class Probe:
                 self._ping = self._runtime.call_later(0, self._send_ping)
             if self._stalls < STALLS:
                 self.start()
+
+    def _on_grade(self, grade: Grade | None) -> None:
+        if grade is Grade.PASS and not self._passed:
+            self._passed = True
+            self.start()
+        else:
+            self._end(_OPINIONS.get(grade))
 
     def _target(self) -> Node | None:
         ledger = self._client.ledger

@@ -8,6 +8,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import challenge_seed
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.roster import Roster
+from hearthnet.models.odds import MAX_TOP
 from hearthnet.models.request import Message, Request, day_of
 from hearthnet.models.sampling import defaults_of, with_settings
 from hearthnet.overlay.wire.transcript import Terms
@@ -15,6 +16,8 @@ from hearthnet.overlay.wire.transcript import Terms
 CHALLENGE_WORDS = 64
 CHALLENGE_TOKENS = 96
 MAX_PROBE_TOKENS = 128
+# Of a probe that asks for logprobs. False ones in a user's longer answer suspend their host without a probe.
+MAX_LOGPROBS_TOKENS = 23
 
 TASKS = (
     "Write a story that uses these words:",
@@ -56,6 +59,13 @@ def probe_request(model: Model, seed: bytes) -> Request:
     sizes = digest(b"probe sizes", seed)
     words, tokens = round(32 * 64 ** (sizes[0] / 255)), 32 + sizes[1] * (MAX_PROBE_TOKENS - 32) // 255
     return made_up_request(model, seed, words, tokens)
+
+
+def logprobs_request(model: Model, seed: bytes) -> Request:
+    """A request for a few tokens and their candidates, as a classifier's is."""
+    sizes = digest(b"probe sizes", seed)
+    request = made_up_request(model, seed, 32 + sizes[0], round(MAX_LOGPROBS_TOKENS ** (sizes[1] / 255)))
+    return replace(request, logprobs=1 + sizes[2] % MAX_TOP)
 
 
 def as_a_user_sends(model: Model, request: Request, ledger_time: int) -> Request:

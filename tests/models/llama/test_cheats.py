@@ -115,3 +115,25 @@ def test_a_juror_suspends_by_the_limits_in_a_models_record(driver, tmp_path, mon
 def test_a_dense_model_has_no_experts_to_leave_out(llama):
     with pytest.raises(SetupError, match="has experts"):
         TRICKS["experts"](llama)
+
+
+@pytest.mark.parametrize(("experts", "grade"), [(False, Grade.FAIL), (True, Grade.GROSS_SLIP)])
+def test_three_forged_tokens_in_a_users_answer_drop_no_host_of_a_model_with_experts(
+    driver, tmp_path, monkeypatch, experts, grade
+):
+    """A search can tip such a model that far at one token. On a probe, a gross slip drops its host."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    (model, path), grades = tiny.make(tmp_path, experts=experts), []
+    request = Request(model.name, MESSAGES, seed=1, max_tokens=8, temperature=2)
+    add = Evidence.add
+
+    def with_three_forged(evidence, sample, steered):
+        position = len(evidence.margins)
+        add(evidence, Sample(position, margin=99 * (position < 3), spread=0), steered=False)
+
+    with closing(juror := Scheduler(driver, Llama(driver, model, path, EngineSettings(threads=1)))):
+        [answer] = driver.answer(juror.backend, [request])
+        monkeypatch.setattr(Evidence, "add", with_three_forged)
+        juror.score(request, answer, grades.append)
+        driver.run_until(lambda: grades)
+    assert grades == [grade]

@@ -30,10 +30,10 @@ def with_last(answer, odds):
     return replace(answer, tokens=(*answer.tokens[:-1], replace(answer.tokens[-1], odds=odds)))
 
 
-def far_off(token):
-    """In order, and ten nats too low."""
-    top = tuple(replace(each, surprise=lowered(each.surprise)) for each in token.odds.top)
-    return replace(token, odds=Odds(lowered(token.odds.surprise), top))
+def far_off(token, nats=10):
+    """In order, and so many nats too low."""
+    top = tuple(replace(each, surprise=lowered(each.surprise, nats)) for each in token.odds.top)
+    return replace(token, odds=Odds(lowered(token.odds.surprise, nats), top))
 
 
 def lowered(surprise, nats=10):
@@ -92,6 +92,13 @@ def test_a_host_that_invents_them_for_true_tokens_is_suspended_or_dropped(driver
         lie, plain = driver.answer(cheat, [ASKED, STORY])
     assert grade(driver, llama, ASKED, lie) in (Grade.DRIFT, Grade.FAIL)
     assert grade(driver, llama, STORY, plain) is Grade.PASS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It stays within honest machines' noise")
+def test_a_lone_token_whose_logprobs_are_half_a_nat_off_does_not_pass(driver, llama):
+    [answer] = driver.answer(llama, [request := replace(ASKED, max_tokens=1)])
+    shifted = replace(answer, tokens=(far_off(answer.tokens[0], nats=0.5),))
+    assert grade(driver, llama, request, shifted) is not Grade.PASS
 
 
 def test_odds_that_were_not_asked_for_fail(driver, llama, story):

@@ -50,6 +50,7 @@ class Llama:
             self._preparer = parts.enter_context(closing(Preparer(self._post, self._tokenize, self._compile)))
             self.loading = loading = parts.enter_context(closing(Loading(path, model, settings)))
             loading.load(path)
+            self._experts = bool(loading.network and int(loading.network.metadata("expert_count") or 0) > 1)
             self.embeddings = Embeddings(path, len(self.vocabulary.pieces))
             self.close = parts.pop_all().close
         self._batcher = batcher = loading.batcher
@@ -110,7 +111,9 @@ class Llama:
         self, request: Request, prompt: bytes, answer: Answer, done: Callable[[Grade | None], object]
     ) -> Audit:
         def conclude(found: Evidence | None) -> None:
-            grade = found.grade(self.model.tolerances, Limits.of(self.model)) if found else None
+            grade = (
+                found.grade(self.model.tolerances, Limits.of(self.model), self._experts) if found else None
+            )
             # Guard: test_an_answer_whose_grammar_the_juror_lacks_is_never_passed
             if found and not found.whole and grade is Grade.PASS:
                 grade = None

@@ -186,8 +186,10 @@ class Evidence:
             return None
         return median(each.margin for each in varied), median(each.spread for each in varied)
 
-    def grade(self, tolerances: Mapping[str, float], limits: Limits | None = None) -> Grade:
-        """`limits` only ever suspend: no fail rests on them."""
+    def grade(
+        self, tolerances: Mapping[str, float], limits: Limits | None = None, experts: bool = False
+    ) -> Grade:
+        """`limits` only ever suspend: no fail rests on them. With `experts`, none rests on a few tokens."""
         usual = Limits.usual(tolerances)
         limits = limits or usual
         forged = {
@@ -195,7 +197,8 @@ class Evidence:
             for id, margin, spread in self.unsteered
             if spread <= usual.drift and _contradiction(margin, spread, tolerances) > 1
         }
-        if self._impossible or max(len(forged), self.blanks) >= FORGED_TOKENS:
+        forgery = len(forged) >= FORGED_TOKENS
+        if self._impossible or self.blanks >= FORGED_TOKENS or (forgery and not experts):
             return Grade.FAIL
         if medians := self.medians():
             margin, spread = medians
@@ -212,7 +215,7 @@ class Evidence:
             for _, margin, spread in self.unsteered[: self.unexcused]
         )
         if self.proof(tolerances) > 1:
-            return Grade.GROSS_SLIP if blunder else Grade.SLIP
+            return Grade.GROSS_SLIP if blunder or forgery else Grade.SLIP
         if blunder:
             return Grade.BLUNDER
         return Grade.PASS if self.excess(tolerances) <= 1 else Grade.DOUBT

@@ -64,12 +64,26 @@ The rest were doubts, with or without. Granite 3.3 has the least room left, and 
 | Half a nat | 73 / 27 / 0 | 18 / 21 / 1 | 4 / 5 / 3 | 24 / 0 / 0 |
 | A quarter | 99 / 1 / 0 | 39 / 1 / 0 | 6 / 6 / 0 | 24 / 0 / 0 |
 
-No invented answer passes, but only one of 24 or more different tokens can suspend or drop its host, as with fingerprints.
+None of these invented answers passes, but only one of 24 or more different tokens can suspend or drop its host, as with fingerprints.
+
+## Probes
+
+At first probes asked for none, so a host that lied only in short answers' logprobs passed all that its doubts brought.
+
+| Option | |
+|---|---|
+| Some jurors ask, by lot | Too few see the lie for a quorum. Nor do enough see a cheat that is honest whenever logprobs are asked for |
+| All ask in some rounds, by the ledger's coin | The host sees the coin too |
+| **A juror whose probe has passed asks again, with logprobs** | Every juror sees both kinds. A doubted honest host answers twice as many probes |
+
+The second probe asks for 1 to 23 tokens, since a user's longer answer suspends by itself, and for 1 to 20 candidates. A stall on it counts for nothing: the host has just answered, and candidates can be too large for a slow link.
+
+`logprobs.py --kinds probe` gave SmolLM2-135M 175 such requests, on new seeds. All honest answers passed, the worst at 0.60 of a tolerance. Of as many invented ones, 9 passed,
+154 would count toward a suspension, and 12 toward a drop. The suspension itself was tested with the stand-in, in simulation.
 
 ## Limits
 
-- **Probes ask for none,** so a host that lies only in short answers' logprobs passes those that its doubts bring. If some probes asked, too few jurors would see the lie. If all did, a cheat would need only to be honest whenever
-  logprobs are asked for. That is the limit of any cheat that answers probes honestly.
+- **A probe's wording gives it away,** so a cheat can answer it honestly, or stall on the second. That is the limit of any cheat that knows probes.
 - **A one-token answer,** as a classifier asks for, can be about 2 nats off and pass.
 - **Before a gateway has the vocabulary,** a token with 20 candidates takes up to 5.5 KB. A new path can then catch up on only 44 tokens, and past that another host continues the answer.
 - The prompt's logprobs, which lm-eval's multiple choice needs, are still refused.
@@ -81,5 +95,5 @@ The tester was a model.
 - **The first limit was a count,** of 65,536 logprobs at 14 bytes each. But a prompt chooses the candidates: after deep indents, SmolLM2-135M's took 25 bytes. An honest answer could so overrun its transcript, and a gateway blames that on the host.
   The rule that ends an answer now counts bytes, and replaces the count.
 - **Candidates weren't counted** in the memory that gateways and jurors allow for cases, though each is an object. Now they are.
-- **Probes** are left as they are, with an expected failure. Each juror could probe twice, with logprobs and without. But a probe's wording and length give it away already, so a cheat would only need to lie in short answers.
+- **Probes** asked for none. [Now they do](#probes), and in short answers.
 - **Held:** 48 honest answers of SmolLM2, with 3 to 20 candidates and with stops, penalties or a schema, passed, as did their next turns. Reading found no way to get a token ahead of its text.

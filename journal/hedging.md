@@ -105,7 +105,7 @@ These are readers a query, on seeds 1 and 2, with 50 or 60 hosts:
 | A listed text gets the same slack as other prompts | | 1.024 | 1.66 (one seed) |
 | For comparison, races on the same networks | 1.41 | 1.028 | 1.66 (one seed) |
 
-Rivals by lot alone changed nothing (1.044). The next table is **simulated** on 60 hosts and fresh seeds: 31 to 33 for its first three rows, and 31 and 32 for the others.
+Rivals by lot alone changed nothing (1.044). The next table is **simulated** on 60 hosts and seeds 31 to 33, which nothing was tuned on.
 Each cell is `06cc766c`, and then this routing on the networks of `94c314ea`, which also have wider slots and a new scheduler.
 
 | | Colluders read, % | Further, % | Readers | Prefill | p99, s |
@@ -113,15 +113,15 @@ Each cell is `06cc766c`, and then this routing on the networks of `94c314ea`, wh
 | `spoil` (the design above: 36.8, 16.8, 1.74, 0.85, 3.21) | 31.7, 29.2 | 11.5, 9.7 | 1.44, 1.38 | 0.90, 0.76 | 3.71, 3.32 |
 | New (the design above: 23.1, 2.6, 1.21, 0.46, 2.71) | 22.8, 21.6 | 2.7, 2.6 | 1.21, 1.18 | 0.49, 0.45 | 2.81, 2.68 |
 | Aged, `modest` | 18.7, 17.7 | 0.6, 0.4 | 1.02, 1.01 | 0.13, 0.12 | 1.03, 0.92 |
-| `lie` | 16.3, **18.0** | 2.0, 1.5 | 1.03, 1.02 | 0.14, 0.13 | 1.19, 0.83 |
-| `betray` | 14.3, **17.1** | 2.0, 1.4 | 1.08, **1.10** | 0.14, 0.13 | 1.54, 1.41 |
-| `modest+haggle` | 20.3, 17.5 | 1.1, 0.4 | 1.12, 1.07 | 0.13, 0.11 | 1.48, 1.12 |
-| `modest+lull` | 19.6, 19.2 | 1.2, 0.7 | 1.16, 1.13 | 0.15, 0.15 | 3.54, **3.20** |
+| `lie` | 15.7, **17.9** | 2.1, 1.7 | 1.03, 1.02 | 0.14, 0.13 | 1.04, 0.85 |
+| `betray` | 15.5, **17.4** | 2.4, 1.9 | 1.08, **1.10** | 0.14, 0.13 | 1.50, 1.47 |
+| `modest+haggle` | 20.8, 17.7 | 1.1, 0.4 | 1.14, 1.08 | 0.13, 0.12 | 1.59, 1.29 |
+| `modest+lull` | 19.8, 19.0 | 1.1, 0.6 | 1.15, 1.13 | 0.15, 0.15 | 3.47, **3.22** |
 
-The two higher shares are first lots (14.8 and 16.6, 13.5 and 15.9), which no hedge touches. Two seeds can't tell luck from the wider slots.
+The two higher shares are first lots (14.6 and 16.4, 13.9 and 15.9), which no hedge touches. Three seeds can't tell luck from the wider slots.
 
 **The price is most of hedging's gain.** Feigning stallers have 3.2 s again, where the design above gave them about 1. A host that accepts and stalls is now overdue only just before it fails.
-With races put back on the same networks, p99 was 1.36 s under `betray` and 1.27 among hagglers. So what is left is a little time and 0.05 readers among hagglers, and one rule for a table of five.
+With races put back on the same networks, p99 was 1.43 s under `betray` and 1.37 among hagglers. So what is left is a little time and 0.04 readers among hagglers, and one rule for a table of five.
 
 ## What the tester tried
 

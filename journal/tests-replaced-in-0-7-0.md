@@ -145,3 +145,12 @@ A tester changed these two in `b8c5b0eb`, so another model read them.
 |---|---|
 | `gateway/test_undecided.py`, the remedy for a deadlock | Stricter in its outcome: no restart, and ten passed answers. But it no longer checked the refusal's code, and it swapped the framing cheat at the usual audit rate for a planted grade with every answer audited. The code is checked again, and the old setting is a test of its own, without the restart. Both pass |
 | `gateway/test_logprobs.py`, the longest answer | As strict. The prompt is the same, the ending is exact, and the limit is checked against the tokens' own sizes. Neither version sends a request of the full 1 MiB, which the test before it covers by sums |
+
+## A PDF's reading and other queries
+
+`7223fd85` split a test that had failed on a crowded machine. Another model read the change, and did not run it.
+
+| Test | Verdict |
+|---|---|
+| `gateway/api/test_pdfs.py`, a reading holds up no other query | **Weaker in time.** The other query had to end within the reading's 2 or 3 s, and now has until the reader has spent 10 s of processor time. A gateway that waits for the reader still fails, but one that it only slows by some seconds passes. `experiments/lateness.py` measures that |
+| ... and ends with its request | The same statuses, limits and killed reader, but with no other query beside it |

@@ -13,7 +13,7 @@ from hearthnet.ledger.consensus.member import Member
 from hearthnet.ledger.consensus.mempool import MAX_ROOTS_PER_RELAY
 from hearthnet.ledger.consensus.simplex import VIEWS_AHEAD
 from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_TRANSACTIONS, Block, Body, Head, Kind
-from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Piece, Proposal, Vote
+from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Offer, Piece, Proposal, Vote
 from hearthnet.ledger.records import quorum_of
 from hearthnet.net.wire import encode
 from tests.ledger.cluster_rig import Rig, restart
@@ -219,3 +219,22 @@ def test_no_seat_passes_on_a_piece_of_a_view_that_it_has_left(large_blocks):
     for leader, seat, proposal in held:
         rig.deliver(leader, seat, MESSAGES.encode(proposal))
     assert rig.serves_within(4) and set(passed) == {1}
+
+
+def test_a_far_seat_that_misses_the_first_block_after_a_power_cut_soon_has_a_lease():
+    """Those blocks follow each other at once, so only the nearest seats' offers are in time."""
+    rig = Rig(25, followers=0).start().run(10)
+    far, first = rig.relays[:4], rig.referee.height + 1
+
+    def fate(sender, receiver, encoded):
+        message = MESSAGES.decode(encoded)
+        lost = sender in far and isinstance(message, Offer) and message.height == first
+        return [] if lost else [(0.25 if receiver in far else 0.12, encoded)]
+
+    for node in rig.relays:
+        node.crash()
+    rig.run(30).fate = fate
+    for node in rig.relays:
+        node.start()
+    assert rig.world.run_until(lambda: all(node.ledger.leased() for node in far), 30)
+    assert rig.referee.height <= first + 3

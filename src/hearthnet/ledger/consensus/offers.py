@@ -1,7 +1,7 @@
 """What a relay offers the leaders of the next height: transactions, hosts' answers and a root of nonces.
 
-Leaders wait only for seats. Another relay may get every block too late for its offers to be in the next. So
-once a block lacks what it offered first, it offers to the leader of the height after next too.
+A relay may get every block too late for its offers to be in the next, even if it has a seat. So once a block
+lacks what it offered first, it offers to the leader of the height after next too.
 """
 
 from collections.abc import Callable
@@ -62,7 +62,7 @@ class Offers:
 
     def begin_height(self) -> None:
         waiting = (self._chain.book.priority(each) is not None for each in self._first_transactions)
-        self._late = self._own not in self._chain.seat_of and (bool(self._first_root) or any(waiting))
+        self._late = bool(self._first_root) or any(waiting)
         transactions, self._first_root = self.make()
         self._first_transactions = [queue[0] for queue in transactions if queue]
 

@@ -87,7 +87,8 @@ same run never finished a ban, whose findings we had all handed to one relay, wi
 
 **A finding that is sent once can be lost at a turn.** In the run with turns, a ban never came. A small run showed the
 same: one finding never reached a block, most likely because its relays were still in the last epoch and dropped it.
-Real jurors send theirs three times. With that, the small run's bans took 12 s at most. The large one was not repeated.
+Real jurors send theirs three times. With that, the small run's bans took 12 s at most. But that was not the
+cause in the large one: see [the second reading](#a-second-reading).
 
 ## The code
 
@@ -116,3 +117,42 @@ wrong size, and none. Their own pieces come first, and are junk, another seat's,
 still get every honest vote. It catches four new mutants. The other stories can cut all blocks into pieces, so twins, lost
 disks and recoveries meet the new path too. We first had them do so in every second hundred of seeds. That replaced seed
 196, which shows the mutant `lost-disks-vouch`, and no other of 2,000 did. So it is an option now.
+
+## A second reading
+
+A model that wrote none of this tested it.
+
+**Late offers were lost for ever.** An offer names the next height, and a relay that gets each block too late for
+that just offered again, as late. Pieces and levels add two trips. In a simulation of 50 relays, the second level got
+no finding into a block from 0.27 s a trip, and no lease after a restart. Before, that began near 0.36 s. Seats met the
+same after a halt, when blocks follow each other at once: a far one had no lease until the twelve opening blocks were
+over. That fits the 16 late seats of [the large run](large-runs.md), which was not repeated.
+
+Now a relay whose first offer of a height missed its block also offers to the first leader of the height after next.
+That goes by the outcome, so it needs no clock, and costs such a relay a third more offers. The leader discards what
+the block between took, which would count as duds.
+
+| Seconds a trip | 0.2 | 0.27 | 0.5 | 1 | 2 |
+|---|---|---|---|---|---|
+| Seconds to a ban through the second level, one run each | 1.6 | Over 30 | Over 30 | Over 30 | |
+| ... now | 1.6 | 6.0 | 9.2 | 15.3 | 19.2 |
+
+At 2 s, one of two restarted relays still had no lease after 30 s.
+
+**Seats passed on pieces of views that they had left.** So a leader could let its turn pass, and then fill every uplink
+as the next one proposed. They no longer do.
+
+**One ban still doesn't finish** in `spread.py --seats 151 --epoch 60 --seconds 90`, with repeated findings, and with
+or without the later offers. Those runs made 26.5 and 26.1 blocks a minute. Two runs with 100 and 120 relays and one turn
+finished theirs within 15 s. The script may be at fault: it hands in exactly as many findings as the bar, from jurors that it
+also accuses, and a small test showed that one juror's ban then voids the next. We did not show that this happened.
+
+**What held.** Any two of a request's 16 shares rebuild it, 8,640 damaged or mislabelled pairs were refused, and no share
+of a payload of zeros showed a bias in its bytes. On real processes, one run each, with only the ledger's lane:
+
+| | Blocks a minute: whole, pieces | A block's median age, ms | Longest gap, s |
+|---|---|---|---|
+| A club of 5 | 30.0, 30.0 | 63, 53 | 2.0, 2.0 |
+| 13 seats, blocks of 100 KB, 33 kills and pauses of up to 4 at once | 28.4, 28.5 | 169, 186 | 3.0, 5.1 |
+
+No two seats disagreed on a block, and all ended with a lease.

@@ -33,7 +33,7 @@ class Scene:
         self.ledger, self.withdrawn = rig.relays[-1].ledger, []
         self.ledger.watch(self._note)
         ids = [rig.relays[index].id for index in order]
-        monkeypatch.setattr(Chain, "leaders", lambda chain: map(chain.seat_of.get, ids))
+        monkeypatch.setattr(Chain, "leaders", lambda chain, ahead=1: map(chain.seat_of.get, ids))
         rig.run(6)
 
     def _note(self, changes):

@@ -42,7 +42,7 @@ def last_served(monkeypatch, seats, colluders, off, lucky, seed=1):
         relay.crash()
     if lucky:
         ids = [relay.id for relay in rig.relays]
-        monkeypatch.setattr(Chain, "leaders", lambda chain: map(chain.seat_of.get, ids))
+        monkeypatch.setattr(Chain, "leaders", lambda chain, ahead=1: map(chain.seat_of.get, ids))
     rig.run(10)
     for relay in ring:
         relay.ledger.vetoes = True

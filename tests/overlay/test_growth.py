@@ -21,6 +21,7 @@ from hearthnet.models.standin import STANDIN
 from hearthnet.models.standin.engine import Standin
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.store import MemoryStore
+from hearthnet.overlay.client import sides
 from hearthnet.overlay.server import inbox
 
 CAPPED = (Cache, ExpiringCache, cache.Cache, Standin)
@@ -64,7 +65,9 @@ def holdings(node, marks):
 
 
 def test_nothing_grows_under_steady_load_and_churn(monkeypatch):
-    # These two limits would take days to reach.
+    # These limits would take days to reach.
+    monkeypatch.setattr(sides, "REST_SECONDS", 2 * EPOCH_SECONDS)
+    monkeypatch.setattr(sides, "GRID_SECONDS", 1)
     monkeypatch.setattr(membership, "MAX_ABSENT", 1)
     monkeypatch.setattr(inbox, "REMEMBERED_TAGS", 8)
     parameters = Parameters(audit_rate=0.3, committee_seats=4, epoch_seconds=EPOCH_SECONDS, snapshot_blocks=8)

@@ -70,6 +70,9 @@ They now get only the allowance for going ahead, which changes nothing under abo
 A host read a declined prompt to its end, though its gateway counts on that for only 3 s. It then cached it like a conversation that had just been answered. On documents that was a tenth of all prefill.
 One mark, from when a prompt is taken to have found another host, now serves for these and for the losers of races.
 
+**We took the limit on reading back, and kept the mark.** Where every answer is audited, a host soon judges what it has declined, and had read less of it. `test_slow_jurors_do_not_keep_a_batch_from_fast_hosts` then failed
+on four seeds of eight, against two. So the tenth of prefill is not saved, and this page's figures for prefill are too low by about that.
+
 ## What failed
 
 | Option | Result |

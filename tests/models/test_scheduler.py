@@ -12,7 +12,6 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import MID, SLOW, Profile
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, StandinEngine, reference
-from hearthnet.routing.declines import STANDING_SECONDS
 from tests.models.support import TIDE, Puller, text_of
 
 SYSTEM = Message("system", prose("rules", 500))
@@ -273,14 +272,12 @@ def test_a_few_words_go_ahead_of_a_reading_that_others_have_already_delayed():
     assert host.start(chat("Hello"), "hello", patience=0.25).generation.wait < 0.05
 
 
-def test_a_declined_prompt_that_does_not_return_is_soon_dropped_and_evicts_no_conversation():
+def test_a_declined_prompt_that_does_not_return_evicts_no_conversation():
     host, talk = Host(Profile("small", 2500, cache_tokens=12_000)), chat(prose("talk", 4000), max_tokens=1)
     host.answer(talk, "talk")
-    before = host.engine.counters["model_prefill_seconds"]
     with pytest.raises(Busy):
         host.start(chat(prose("long", 25_000)), "gone elsewhere", patience=0.3)
     host.world.run(20)
-    assert host.engine.counters["model_prefill_seconds"] - before == pytest.approx(STANDING_SECONDS, abs=0.01)
     host.answer(chat(prose("new", 6000), max_tokens=1), "new")
     assert host.start(talk, "talk").generation.cached_tokens > 3900
 

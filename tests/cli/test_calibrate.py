@@ -27,13 +27,13 @@ def fill_disk(monkeypatch):
 
 
 def test_a_name_that_the_ledger_would_refuse_is_refused_first(measure, capsys):
-    assert main(["calibrate", "weights", "--name", "my model"]) == 1
+    assert main(["calibrate", "weights.gguf", "--name", "my model"]) == 1
     assert "its name must be" in capsys.readouterr().err and not measure.called
 
 
 def test_a_full_disk_is_found_first(measure, monkeypatch, capsys, tmp_path):
     fill_disk(monkeypatch)
-    assert main(["calibrate", "weights", "--name", "tiny"]) == 1
+    assert main(["calibrate", "weights.gguf", "--name", "tiny"]) == 1
     assert "No space" in capsys.readouterr().err and not measure.called and not os.listdir(tmp_path)
 
 
@@ -46,6 +46,6 @@ def test_a_result_that_cannot_be_written_is_printed_and_replaces_no_other(
         return measure.return_value
 
     measure.side_effect = meanwhile
-    assert main(["calibrate", "weights", "--name", "tiny"]) == 1
+    assert main(["calibrate", "weights.gguf", "--name", "tiny"]) == 1
     assert msgspec.json.decode(capsys.readouterr().out, type=Model) == STANDIN
     assert [path.read_text() for path in tmp_path.iterdir()] == ([] if disk_fills else ["another's"])

@@ -1,4 +1,4 @@
-*Its even draw where every host is a slot was [taken back](slots-by-load.md#what-a-tester-found).*
+*Its [even draw where every host is a slot](slots-by-load.md#what-a-tester-found), and its [limit of 3 s on reading a declined prompt](#declined-prompts), were taken back.*
 
 # Long private prompts: a cached turn goes first
 

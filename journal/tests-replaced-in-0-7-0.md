@@ -135,7 +135,7 @@ A tester, a model, read these changes after `06cc766c`.
 | `gateway/test_late.py`, `among_stallers` | As strict. Three stallers are its premise, and the old seed happened to draw an honest fourth host |
 | `gateway/test_query.py`, a host that stalls is left soon | As strict. Counting waits over 0.5 s tightens the limit of twelve, and loosens only the check that a staller was met |
 | `lab/test_routesim.py`, stallers under `lull` | Expected to fail again, as in 0.6.0 |
-| `gateway/test_busy_jurors.py`, slow jurors and a batch | **Weaker**, by the tester's own change: seed 1 [is now expected to fail](bugs/overdue-audits-send-prompts-to-slow-jurors.md), and seed 2 is added |
+| `gateway/test_busy_jurors.py`, slow jurors and a batch | Stricter. Seed 1 was marked as failing for a while, but [the system was fixed](bugs/overdue-audits-send-prompts-to-slow-jurors.md) and it passes unchanged. Seed 2 is added |
 
 ## A deadlock's remedy and the longest answer with logprobs
 
@@ -154,3 +154,15 @@ A tester changed these two in `b8c5b0eb`, so another model read them.
 |---|---|
 | `gateway/api/test_pdfs.py`, a reading holds up no other query | **Weaker in time.** The other query had to end within the reading's 2 or 3 s, and now has until the reader has spent 10 s of processor time. A gateway that waits for the reader still fails, but one that it only slows by some seconds passes. `experiments/lateness.py` measures that |
 | ... and ends with its request | The same statuses, limits and killed reader, but with no other query beside it |
+
+## The last changes
+
+A model that wrote none of these read them, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `overlay/test_growth.py` | A limit is shortened, and no assertion changed. The sides' week now passes within the test, as two other limits do. So it allows a record that grows for a week, as designed, and still fails one that keeps readers for good. By its author's runs, readers grew from 8 to 19 at `06cc766c` too, which passed by the luck of the draw, and now level at 9 |
+| `models/test_scheduler.py`, a declined prompt that doesn't return | **Weaker.** Its check that reading stops after 3 s went with [that rule](long-private-prompts.md#declined-prompts), which no release had. The check that it evicts no conversation stays |
+| `routing/test_router.py`, the successor for a middling claim | **Weaker** than the test that it replaces, which no release had. A middling claim may again win more than an even share, up to what it wins of unlisted prompts. It adds boasters, but drops the case of a text with 40 slots, whose draw didn't change |
+| `cli/test_calibrate.py`, three tests | Only their set-up: `weights.gguf` for `weights`, since a bare name is now Ollama's |
+| `ledger/test_answers.py`, `ledger/test_censored_calls.py` | Only their set-up: a fixed order of leaders takes a new argument |

@@ -35,11 +35,12 @@ Seed 50072, which by then lost 7 of 190 queries in calm, now refuses none and ke
 **What is left.** The loop itself. At most 30% of a jury are spared, which is one of four, and none for a newcomer, a suspect or an uninvited host.
 The test's batch left only slow hosts in use with all of seeds 1 to 6, and now does so with seed 3, for 13 s. All of its queries complete.
 
-Since `01170b0b` a host [drops a declined prompt after 3 s](../long-private-prompts.md#declined-prompts). Among five hosts that audit everything, it would soon have judged that prompt, so the reading was no waste.
-Of seeds 1 to 8, four now meet the loop (1, 1, 2 and 14 s), where two did (13 and 1 s). With 13 s for 3, one does (13 s), but that gives back a tenth of the prefill on documents.
+From `01170b0b` a host [dropped a declined prompt after 3 s](../long-private-prompts.md#declined-prompts). Among five hosts that audit everything, it would soon have judged that prompt, so the reading was no waste.
+Of seeds 1 to 8, four then met the loop (1, 1, 2 and 14 s), where two did (13 and 1 s). With 13 s for 3, one did (13 s), but that gave back a tenth of the prefill on documents.
 Keeping the prompt at hosts that were busy with audits left four of six. A prompt with tools is kept, since its host is in the circle: an overload of calls then served 78.2, not 73.9, on seed 4.
+Since `268f8ce4` every declined prompt is read to its end again, and seed 1 passes.
 
-**Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`, which is expected to fail with seeds 1 and 3,
+**Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`, which is expected to fail with seed 3,
 and `tests/audit/test_cases.py::test_only_routine_audits_spare_the_slowest_of_a_jury_and_the_others_are_equally_likely`.
 
 ## Seed 2200053

@@ -108,6 +108,7 @@ def test_a_pass_by_lottery_does_not_release_a_held_answer():
     assert network.world.run_until(lambda: held, 30)
     held[1](Result.PASSED)
     lottery[0](Result.PASSED)
+    network.world.run(1)
     assert not reading.endings
     held[0](Result.PASSED)
     completed(network, reading)

@@ -29,3 +29,5 @@ the keys are old or invited.
 
 **Tests.** `tests/routing/test_router.py::test_a_young_key_takes_what_others_decline_only_if_no_other_can`.
 `tests/gateway/test_checked_load.py::test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` refused 100 of 472. Of 717, it now ends 9 as `answer_unchecked`, 5 as `overloaded` and 3 as `deadline_exceeded`, and is expected to fail.
+
+In 0.7.0 its seed passes, as do five of seven others. Seed 2 loses 2 queries and seed 3 loses 40, so the bug stands, and the test has seed 3 too. We did not run those seeds on earlier code.

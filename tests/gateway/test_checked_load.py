@@ -13,9 +13,9 @@ from hearthnet.models.standin.engine import _Writing
 from tests.gateway.rig import request
 
 
-def club():
+def club(seed=5):
     """Six people, four of whom run a relay too."""
-    return Network(5, 4, 6, 4, shared_operators=True, profile="peak").start()
+    return Network(seed, 4, 6, 4, shared_operators=True, profile="peak").start()
 
 
 def endings(network, load, seconds):
@@ -51,9 +51,14 @@ def test_a_club_serves_marked_answers_at_four_fifths_of_the_peak(monkeypatch):
     assert not failures(endings(club(), 0.8, 180), "overloaded")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members read all that new keys write")
-def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak():
-    network = club()
+READ_BY_MEMBERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Members read all that new keys write"
+)
+
+
+@pytest.mark.parametrize("seed", [5, pytest.param(3, marks=READ_BY_MEMBERS)])
+def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak(seed):
+    network = club(seed)
     for _ in range(14):
         network.join(Host)
     network.world.run(60)

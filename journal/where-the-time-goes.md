@@ -66,7 +66,7 @@ Users' p99 was 1.8 to 2.2 s on 37 of the gateways' machines, and up to 2.6 on th
 This commit has [hedges](hedging.md), [slots that follow later turns](slots-by-load.md), [the new order of reading](long-private-prompts.md) and [blocks in pieces](blocks-in-pieces.md), each chosen among 40 to 80 hosts.
 One run, on the same seed and other machines, for 174 core-hours. Of 358,904 queries, 23 got a cheat's wrong answer, 19 failed as disproved and 3 ran out of time. Every check held.
 
-**At full size it is no faster, and at the epoch's turn much slower.** The machines were worse too, so one run can't say how much of that is the code's. The load was 0.38 s late at p99, and 2.3 s at the turn, so the turn's figures partly measure that.
+**At full size it is no faster, and at the epoch's turn much slower.** The machines were worse too, and [that explains most of it](#the-codes-part-and-the-machines). The load was 0.38 s late at p99, and 2.3 s at the turn, so the turn's figures partly measure that.
 
 | Added seconds | Typical (p45 to p55) | Mean up to p90 | Slowest 1%, mean | The phase's own p99 |
 |---|---|---|---|---|
@@ -97,12 +97,63 @@ One run, on the same seed and other machines, for 174 core-hours. Of 358,904 que
 | Gateways' machines ready, s: half, 90%, the last | 241, 255, 275 | 264, 288, 334 |
 
 **Why the last were last.** The turn holds most of them. There 125 hosts on each machine do an epoch's work at once, and five of those machines were already waiting for cores at about 40% use, so other tenants probably held them.
-Hosts were then slow to reply, and got half as many prompts again, which took more of their CPU. A volunteer's machine has one host, but a hedge must not deepen this either.
+Hosts were then slow to reply, and got half as many prompts again, which took more of their CPU. A volunteer's machine has one host, but retries must not deepen this either.
 
-**Two things look like the code's.**
+**One thing is the new code's: about a point of cache hits.** We had also suspected hedges and ageing's filling, and simulations clear both.
 
-- **Late hosts bring more prompts.** Each of 40,000 light gateways has a retry budget of its own, so no budget limits their sum. Hedges and the retries after a stall both rose, and we did not separate them.
-- **Hits are one to two points lower in every stretch,** the quiet ones too. Texts have more slots now, and ageing fills them, so pins probably take more of the conversations' room. The first run's ageing left slots empty, which may have flattered it.
+## The code's part, and the machines'
+
+[The scripts and the prototype](../experiments/short-turns-earn-no-slots.patch) are a patch. "Before" is `06cc766c`, and "after" is `245b2b5b`. Nothing here ran at full size again.
+
+### Short later turns earn too many slots
+
+These are **simulated** by the routing simulator: the peak with `modest`, two hours old, with 150 s of warm-up and 60 s measured. Every variant has the same drawn users, and undrawn users have only the past's last five minutes.
+Each cell is one run on 160 hosts (seed 2), and then one on 300 (seed 1). Gaps under half a point of hits, 0.1 s or a point of conversations may be noise. Pinned tokens are the texts' bytes over four.
+
+| | Hits, % | Slots a host | Pinned tokens a host, thousands | p99, s | Busiest host over the mean | Conversations that colluders read, % |
+|---|---|---|---|---|---|---|
+| Before | 86.6, 86.9 | 6.5, 6.2 | 11.6, 11.1 | 1.09, 1.09 | 2.1, 2.0 | 16.0, 18.3 |
+| After | **85.7, 86.3** | 7.9, 7.5 | **15.0, 15.4** | 1.19, 1.09 | 2.0, 1.8 | 16.1, 17.0 |
+| ... without later turns' demand | **87.0, 87.3** | 6.3, 5.8 | 11.7, 11.1 | 1.06, 0.99 | 2.0, 2.2 | 14.6, 16.7 |
+| ... without `LINGERING`\* | 85.2 | 8.0 | 14.7 | 1.23 | 1.9 | 16.4 |
+| ... with the old order, and declined prompts never abandoned\* | 85.5 | 7.9 | 15.0 | 1.16 | 1.8 | 15.4 |
+| ... without hedges of an overdue token\* | 85.6 | 8.0 | 15.1 | 1.20 | 1.9 | 15.9 |
+| ... without ageing's filling\* | 85.8 | 7.9 | 15.0 | 1.13 | 1.9 | 16.5 |
+| **The prototype:** `WEIGHTS = {0: 0.0, 3800: 1.0, 6600: 3.0}` | **86.7** | 6.7 | 12.4 | 1.03 | 2.0 | 15.5 |
+
+\* Switched off from the past's last five minutes on.
+
+**Only later turns' demand matters.** It pins about 4,000 more tokens in each cache of 48,000. The full-size records agree: from 100 to 200 s, later turns hit 82.6% in the first run, and 81.4% in the second on the 19 machines that were not crowded.
+
+**The prototype gives the point back.** The peak's later turns are many and short, and it counts only long ones. `bench`'s agents still get enough slots: their p99 was 0.90 and 1.11 s, against 0.83 and 1.24 (40 hosts, `peak-ram`, seeds 1 and 2).
+It is not in the product. It has one run of the peak, and none of [the long agents](slots-by-load.md#demand) that the weights were chosen for, or of the tests.
+
+### Late hosts bring retries, as they did before
+
+These are **simulated** whole nodes: 30 hosts, 24 relays, and 40 gateways that share 14 queries a second, all with listed texts. For 15 s some hosts send everything 1 to 3 s late, or run for only 0.05 s in every 1 to 3.
+Each cell is the prompts that hosts got for a query, and p99 to the first token. It is one seed of 210 queries, so p99 is rough. No query failed.
+
+| | Before | After | After, without hedges of an overdue token |
+|---|---|---|---|
+| No host is late | 1.10, 1.2 s | 1.02, 0.8 s | 1.02, 0.8 s |
+| A fifth send late | 1.46, 2.8 s | 1.37, 2.3 s | 1.38, 2.2 s |
+| A fifth hardly run | 1.50, 5.0 s | 1.40, 3.0 s | 1.40, 3.5 s |
+| All send late | 3.41, 12.7 s | 3.46, 12.8 s | 3.45, 12.8 s |
+| All hardly run | 8.1, 17.2 s | 8.5, 18.1 s | 8.4, 17.1 s |
+
+**So it is the old retries, and not hedges.** A late fifth brings a third more prompts under both commits, and a query stalls about once when all are late. Hosts that hardly run also decline each query five times.
+Each light gateway has a retry budget of its own, so nothing limits their sum. That is still open, and we tried no cure.
+
+**The turn's sweep of the bulletin costs little more.** Among 3,000 hosts and 4,500 texts it took a host 0.18 to 0.19 s of CPU before, and 0.19 to 0.24 s after (four runs of each, on a busy machine). We timed no other work of the turn.
+For 125 hosts that is about 25 s of one machine's CPU within 18 s. At the turn that gives texts their seed it has risen from about 0.3 s to 0.55, but both runs saw only a network's first turn.
+
+### The rest was the machines'
+
+- **Fetches of listed texts did not rise.** That phase is the time from a request's arrival until its host has the text, so it includes any wait for a core. Homes need no fetch, yet on the five crowded machines 5 to 14% of their turns took over 0.08 s there.
+  On 15 of the other 19, at most 0.2% did. In the simulator, borrowed texts fell from 15 and 23 in 1,000 queries to 9 and 14.
+- **Those five lost 8 to 22% of their later turns to other hosts,** and the other machines 5 to 7%. Each such move is a further reader and a cold cache.
+- **Colluders read more while hosts were late, and not otherwise.** Counting only each stretch's turns, they read 11.1% of conversations in the first run's last 80 s, and 10.9% in the second's.
+  From 100 to 200 s it was 11.3 and 11.5%. In the second run's turn they read 13.3% of first turns, against 11% around it.
 
 ## What stands in the way
 
@@ -113,4 +164,4 @@ Hosts were then slow to reply, and got half as many prompts again, which took mo
 | Detours among colluders | Each earlier hedge gives colluders more to read | [Hedging](hedging.md) |
 | The paths' own tail | **Not traced, and no rule forbids a cure** | 0.96 s at p99, against the limit's 0.26 |
 
-So the paths come next, and then a run that takes hedges and wider slots apart.
+So the paths come next, and then the prototype's weights and a limit on retries at late hosts.

@@ -6,6 +6,8 @@ clients sent and got on real processes while nodes failed, and checked the recor
 **On commit `e09f4276`, none of the five promises broke,** in 27,038 queries through 71 faults, 21 power cuts, a rollback and a recovery.
 Four lesser checks [did](#what-broke), and a fifth in a rehearsal. Each has also broken on 0.6.0.
 
+**A [second record](#the-second-record), on `54f82e6d`, had 2 late endings in 25,484,** on cores that were overloaded. That breaks the first promise's deadline. The rest held.
+
 ## The runs
 
 The load, faults and checks are those of the script `every_promise`, which [judged 0.6.0](checking-the-fixes.md#records-against-every-promise), with its limits unchanged.
@@ -102,9 +104,70 @@ These ran first, on `ca0c4c3d`, with a load average of up to 140. The checkout m
 
 Our wrong check took an answer with `Hearthnet-Audit: always` for a plain one, which must complete without the trusted juror. It is checked as a held answer is, so we then demanded that it fail.
 
-## What the record leaves out
+## What the first record leaves out
 
 - Real models, and so all that 0.7.0 changes in masks, templates, thoughts and sampling.
 - Upgrades, several models, proxies, short links, waivers, `--witnesses`, `start-afresh`, and anything that takes a week.
 - What is inside links, the brief's speed and scale, and colluders who act together.
 - Some faults that the lot didn't draw. No run used a host's `pause` command, and only a rehearsal damaged a relay's store.
+
+## The second record
+
+Hedges, logprobs, blocks in pieces, feeders and compressed snapshots came later. So another model, which wrote none of them, repeated the record on commit `54f82e6d`.
+It kept the scripts' load and limits, and added 0.4 queries a second with logprobs, in three APIs. Those were compared with the stand-in model's own, to the last digit.
+
+| Seed | Network | Faults | Queries, and `wide`'s | Checks that broke |
+|---|---|---|---|---|
+| 7201 | 10 relays, 14 hosts, of which one swaps and one invents logprobs | 7: a halt, all hosts or jurors lost, entries killed, all restarted | 5,140 and 484 | Late, early, slow refusals |
+| 7202 | 18 relays with 10 seats and one Byzantine, 14 hosts, a cheat, a snapshot each 16 blocks | 14, of relays, a gateway or all | 5,295 and 605 | Slow refusals |
+| 7203 | 10 relays, 20 hosts, of which three `stall`, `feign` and `drip` | 23, two at once, of hosts, relays and a gateway | 5,340 and 566 | Late, early, `pause` |
+| 7204 | A club of six. A mistake in our script ended it early | 6 | 1,920 and 223 | None |
+| 7205 | 10 relays, 14 hosts | 5 overloads | 6,069 and 338 | Return of service, next turns |
+| 7206 | A club of six | 9: a person, a host or a gateway lost | 2,970 and 335 | Next turns |
+| None | 4 relays, 9 hosts, a cheat | 8 power cuts that lose unsynced writes | 1,057 | None |
+| None | 4 relays, 6 hosts | 9 such cuts, each at a new verdict | Only probes | None |
+
+Each ran once, for 5 to 13 minutes. Up to six networks shared seven cores with the test suite, at a load average of 14 to 101. The first three shared four cores, and their recorders lagged by up to 3.1 s.
+
+A network this small cuts no block, and has one level of relays. So seed 7202 ran with two changes: `SPARE_BYTES` was 0, and relays without a seat were drawn into two levels.
+Seats then rebuilt 3,159 bodies from pieces, and relays kept a feeder that had no seat 1,544 times.
+
+| Promise | Would break it | Cases | Broke |
+|---|---|---|---|
+| 1. One ending, in time | No single, explicit ending from a live gateway | 25,586 | 0 |
+| | It is over 0.25 s late | 25,484 | **2** |
+| | An honest host's answer differs from the reference | 22,010. In all, 385 were continued, and at least 294 queries hedged | 0 |
+| | An answer that a staller began is wrong | 39 | 0 |
+| | Honest logprobs differ from the model's | 1,140, of which 8 were continued | 0 |
+| | One of `wide`'s is wrong, late or unreadable | 2,551 | 0 |
+| 2. No one sees both | An operator is dialled by a gateway, and has its prompts | 3 gateways | 0 |
+| | Users' text is in a folder, a page or a relay's memory | 135 nodes | 0 |
+| 3. One order | A node's verdicts aren't the start of the one order | 2,569 listings of 12 verdicts | 0 |
+| | Nodes disagree on a block | 56,586 samples | 0 |
+| | A power cut loses a verdict | 17 | 0 |
+| 4. Bans hold | A host answers 30 s after its ban | 11,691 answers | 0 |
+| 5. Refused, never unchecked | A query is served with no fresh head, no host or no jurors | 794, 670 and 135 | 0 |
+| | A held answer completes without a pass | 2,697 | 0 |
+| Cheats are dropped, and no honest host is | | 3 cheats, after 9, 2 and 1 wrong answers or logprobs | 0 |
+
+### What broke in it
+
+| Check | Cases | What we know |
+|---|---|---|
+| No ending is late | 2, by 0.42 and 0.70 s. Both were `deadline_exceeded` | Around the first, that gateway took 0.5 s over `/status`. During the second, the recorder stood still for 1.3 s. Both fit the [known issue](../docs/known-issues.md) of a starved gateway, but we didn't prove that |
+| No query is given up in under half its time | 3 of 333, with deadlines under 5 s | A gateway that is short of CPU does so by design |
+| An outage's refusal takes under 3.25 s | 9 of 624 | All came while every relay and host was starting, on four cores |
+| Nothing is refused 15 s after a fault | 7 of 733, as `overloaded`, sent 15 to 17 s after a flood of all gateways | Not traced. It looks like the known backlog |
+| 98% of next turns stay at their host | 6 of 132 around floods, and 5 of 120 in the club | Not traced |
+| A host takes no query 5 s after `pause` | 3 of 329 | Our clock began as the command was started. The hosts first showed `resting` 13 s later, and these came before that |
+
+A rehearsal on `2dec238f` also saw a relay that has just lost its seat show `spare_seats` as null for 2 to 4 s, under a lease. The other rehearsals, of a club and of four power cuts, broke nothing.
+
+Service returned 15 to 32 s after a power cut, where the first record had 3 to 8. Under load, starting the processes took 12 to 26 s of that, and service followed 4.7 to 7.0 s later. So this record says nothing of faster witnesses.
+
+### What it leaves out
+
+- All that the first record does, except a host's `pause` and a damaged store.
+- Trusted jurors, a rollback, a recovery, an expulsion and a split.
+- Blocks that are large by themselves, real levels of feeders, and large snapshots. Nodes returned with old and empty disks, but we didn't count the snapshots that they fetched.
+- Logprobs in `/v1/completions`, PDFs, and a comparison with 0.6.0.

@@ -157,9 +157,12 @@ Seats then rebuilt 3,159 bodies from pieces, and relays kept a feeder that had n
 | No ending is late | 2, by 0.42 and 0.70 s. Both were `deadline_exceeded` | Around the first, that gateway took 0.5 s over `/status`. During the second, the recorder stood still for 1.3 s. Both fit the [known issue](../docs/known-issues.md) of a starved gateway, but we didn't prove that |
 | No query is given up in under half its time | 3 of 333, with deadlines under 5 s | A gateway that is short of CPU does so by design |
 | An outage's refusal takes under 3.25 s | 9 of 624 | All came while every relay and host was starting, on four cores |
-| Nothing is refused 15 s after a fault | 7 of 733, as `overloaded`, sent 15 to 17 s after a flood of all gateways | Not traced. It looks like the known backlog |
+| Nothing is refused 15 s after a fault | 7 of 733, as `overloaded`, sent 15 to 17 s after a flood of all gateways | Not traced. It looks like the known backlog. The same seven break the check of 99.9% |
 | 98% of next turns stay at their host | 6 of 132 around floods, and 5 of 120 in the club | Not traced |
 | A host takes no query 5 s after `pause` | 3 of 329 | Our clock began as the command was started. The hosts first showed `resting` 13 s later, and these came before that |
+
+We then repeated the first late query's fault, a pause of all hosts, with one network on those four cores and seed 7207. None of 1,218 was late, and no check broke.
+That is too few to show the cause, and isn't in the counts above.
 
 A rehearsal on `2dec238f` also saw a relay that has just lost its seat show `spare_seats` as null for 2 to 4 s, under a lease. The other rehearsals, of a club and of four power cuts, broke nothing.
 

@@ -128,7 +128,7 @@ With races put back on the same networks, p99 was 1.43 s under `betray` and 1.37
 - **A rival was asked under a lapsed lease,** since only a query's first attempt checked that. Fixed.
 - **An overtaken host could ask for the history** that its request had left out, and get it after the query had ended. Fixed. Lost shares of the request itself are still sent once more, and no ban stops that.
 - An overtaken host that answers in its time is not blamed or probed, and its stream ends at its first token.
-- **Small simulated overloads were no deeper,** but [one at full size may have been](where-the-time-goes.md#after-4386c6f6). On 16 simulated hosts and one seed, 92.5% completed at three times the load and 24.6% at ten times, against races' 92.0% and 25.0%. Readers were 3.7 and 3.8, against 3.5 and 3.7.
+- **Small simulated overloads were no deeper,** and [late hosts get about as many prompts as before](where-the-time-goes.md#the-codes-part-and-the-machines). On 16 simulated hosts and one seed, 92.5% completed at three times the load and 24.6% at ten times, against races' 92.0% and 25.0%. Readers were 3.7 and 3.8, against 3.5 and 3.7.
 - Short tool calls get past accepting, haggling and feigning stallers in 2 s on whole nodes. We did not try long ones, trusted jurors, or a starved real gateway.
 - **`drip` is the best staller.** With 2 of 14 real hosts giving one token, an answer's longest pause was 8.6 s at p90 and 10.3 s at p99 (one run of 292 queries, on busy cores). All were right.
   A first token's time doesn't show it. A stream may pause for 8 s so that its host can serve an audit, and light gateways learn too little to avoid a host.

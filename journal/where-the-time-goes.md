@@ -162,6 +162,6 @@ For 125 hosts that is about 25 s of one machine's CPU within 18 s. At the turn t
 | Reading a conversation again | A cache of 48,000 tokens. A second copy would be a second reader | A third of later turns miss over 500 tokens |
 | Reading a rare prefix | The sharing lot | 1.3% of queries are 27% of the slowest |
 | Detours among colluders | Each earlier hedge gives colluders more to read | [Hedging](hedging.md) |
-| The paths' own tail | **Not traced, and no rule forbids a cure** | 0.96 s at p99, against the limit's 0.26 |
+| The paths' own tail | [Lying relays](the-tail-of-the-paths.md), in nine simulated cases of ten. Quicker repairs gain under 0.1 s | 0.96 s at p99, against the limit's 0.26 |
 
-So the paths come next, and then the prototype's weights and a limit on retries at late hosts.
+So keeping liars off the paths comes next, and then the prototype's weights and a limit on retries at late hosts.

@@ -166,3 +166,13 @@ A model that wrote none of these read them, and did not run them.
 | `routing/test_router.py`, the successor for a middling claim | **Weaker** than the test that it replaces, which no release had. A middling claim may again win more than an even share, up to what it wins of unlisted prompts. It adds boasters, but drops the case of a text with 40 slots, whose draw didn't change |
 | `cli/test_calibrate.py`, three tests | Only their set-up: `weights.gguf` for `weights`, since a bare name is now Ollama's |
 | `ledger/test_answers.py`, `ledger/test_censored_calls.py` | Only their set-up: a fixed order of leaders takes a new argument |
+
+## Three that the full suite found
+
+No second reader has checked these.
+
+| Test | Change |
+|---|---|
+| `llama/test_branches.py`, branches reuse their trunk | It demanded exactly one cold prompt, and once found none on a crowded machine. By the code, a branch had overtaken a trunk that had read a block, but we could not reproduce that. It now demands at most one, and that all of the trunk was read here |
+| `gateway/test_guards.py`, a pass by lottery | It waits a second before it looks, since a passed answer now ends in a later turn. Without that it passed with its guard removed |
+| `gateway/test_checked_load.py`, a club with many new keys | Its seed now passes, and keeps its limits. Seed 3 is added as the expected failure |

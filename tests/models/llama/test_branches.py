@@ -35,4 +35,7 @@ def test_branches_reuse_their_trunk_and_pass_a_fresh_reading(driver, engine, mod
         engine.score(request, puller.answer(), grades.append)
     driver.run_until(lambda: len(grades) == len(done))
     assert grades == [Grade.PASS] * len(done)
-    assert sum(puller.generation.cached_tokens < 64 for _, puller in done) == 1
+    # A branch may overtake a trunk that has begun. They then share its first reading, and neither is cold.
+    runs = [puller.generation for _, puller in done]
+    assert sum(each.cached_tokens < 64 for each in runs) <= 1
+    assert sum(each.prompt_tokens - each.cached_tokens for each in runs) >= runs[0].prompt_tokens

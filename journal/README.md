@@ -23,6 +23,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The formats of 0.7](formats-of-0-7.md) | What 0.7.0 changes on the wire and on disk |
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |
+| [Timing 0.7.0](timing-0-7-0.md) | The main job, long prompts and a heavy gateway beside 0.6.0, and the targets missed |
 | [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |
 | [Checking 0.7.0](checking-0-7-0.md) | 206 scripts of earlier bugs and 70 random scenarios beside 0.6.0, and two regressions |
 | [Checking the fixes](checking-the-fixes.md) | Records against every promise, and random scenarios beside 0.5.0 |

@@ -1,8 +1,63 @@
 # Figures of earlier commits
 
-[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `d5e1fc4b`.
+[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `d57c7955`.
 
 Model time is emulated, and every answer is compared with the reference. Times are added seconds to the first token, on seeds that nothing was tuned on.
+
+## Since 0.5.0
+
+**[The fixes](../CHANGELOG.md#060) leave the median wait unchanged, and make p99 about 0.06 s worse. A heavy
+gateway needs about two thirds more CPU, and falls behind at 100 queries a second.**
+
+0.5.0 (`636448a9`) and `d57c7955`, which has most of them, ran in turn on a 32-core AMD EPYC virtual machine. Every
+answer was complete and right.
+
+| Run | Figure | 0.5.0 | `d57c7955` |
+|---|---|---|---|
+| [The main job](#050-beside-040), honest and aged, with seeds 7301 to 7303 | Median | 0.21, 0.22, 0.22 | 0.23, 0.22, 0.22 |
+| | p99 | 1.09, 0.84, 1.01 | 1.15, 0.89, 1.09 |
+| [One heavy gateway](../docs/performance.md#one-heavy-gateway), at 100 a second, with seeds 7501 to 7503 | Its CPU, ms a query | 9.5 to 10.7 | 15.0 to 19.0 |
+| | Median seconds to the first token | 0.23 to 0.29 | 2.5 to 7.7 |
+
+[The journal](cost-of-the-fixes.md) has the other figures of those runs, and what they leave out.
+
+## 0.5.0 beside 0.4.0
+
+    hearthnet bench --traffic peak --hosts 80 --relays 30 --embedded 1066 --processes 4 --link-delay \
+        --set audit_rate=0.025 --warmup 70 --seconds 50 --age 7200 --seed 7301
+
+Liars add `--cheat brag=12`. Stallers add `--cheat brag+picky+haggle=12 -- --byzantine 4`, so four relays collude too.
+A new network has no `--age`. Nor has 0.4.0, which age hardly helps.
+
+**On an aged network the median is half of 0.4.0's, and p99 among honest hosts about a third. On a new one p99 is no
+better. The overlay takes 20 to 60% more CPU.** The goal for p99 is 0.5 s, and no run meets it.
+
+0.4.0 (`12d39c3e`) and `c2dda6ef` ran in turn on a 32-core AMD EPYC virtual machine, with up to five networks side by
+side. Each cell has seeds 7301 to 7303. Each network had about 2,600 queries, and all were complete and right.
+
+| Network | Version | Median | p99 | Its target | Cache hits, % | CPU, ms a query |
+|---|---|---|---|---|---|---|
+| Honest | The first, `0dc3ebf` | 0.18, 0.17, 0.19 | 2.20, 2.05, 2.02 | | 69, 74, 70 | |
+| | 0.4.0 | 0.46, 0.45, 0.48 | 2.88, 3.04, 2.45 | | 50, 48, 50 | 52, 53, 50 |
+| | New | 0.42, 0.40, 0.43 | **3.00, 3.21**, 2.22 | 0.4.0's + 0.1 | 54, 57, 56 | 79, 75, 79 |
+| | Aged | 0.22, 0.21, 0.22 | **1.09**, 0.78, **1.04** | 1.0 | 84, 87, 86 | 69, 68, 74 |
+| | Aged, `--profile peak-ram` | 0.20, 0.21, 0.20 | 0.72, **0.83, 0.92** | 0.8 | 92, 91, 91 | 71, 71, 70 |
+| 15% liars | 0.4.0 | 0.45, 0.45, 0.47 | 3.40, 3.60, 2.72 | | 54, 56, 57 | 53, 56, 52 |
+| | Aged | 0.23, 0.21, 0.22 | **1.21, 1.22**, 1.12 | 1.2 | 85, 88, 88 | 70, 69, 75 |
+| 15% stallers | 0.4.0 | 0.62, 0.62, 0.58 | 3.16, 3.96, 2.91 | | 41, 42, 45 | 60, 63, 56 |
+| | Aged | 0.29, 0.26, 0.29 | 1.91, 1.76, 2.06 | 2.1 | 80, 84, 83 | 77, 76, 84 |
+
+| Other costs | 0.4.0 | Aged |
+|---|---|---|
+| Hosts that read a prompt, if all are honest | 1.38, 1.36, 1.36 | 1.06, 1.03, 1.04 |
+| Relays' KB a query, likewise. The middle relay adds bytes, and an aged network uploads no listed text | 37, 35, 37 | 34, 32, 34 |
+| Upper bound on queries that liars read, % | 29, 29, 29 | 17, 20, 20 |
+| ... and that stallers read | 39, 48, 37 | 30, 29, 34 |
+
+- `--age` gives the hits and the median of a network that has really waited, but in [one
+  comparison](ageing-a-benchmark.md#against-really-waiting) its p99 was a fifth better.
+- The first version played 0.4.0's workload from `--save`, on a new network with its own default hosts. Its median is
+  the best. It had no middle relay and far weaker privacy in the cache.
 
 ## 0.4.0 beside 0.3.0
 

@@ -36,8 +36,8 @@ Stallers read 8, 18 and 10% of conversations under 0.6.0, and now 9, 10 and 9%. 
 
 | The slowest hundredth | Its commonest causes |
 |---|---|
-| Aged, of 82 | `reread_own` 44, `reread_shared` 26 |
-| `peak-ram`, of 82 | `reread_shared` 38, `detour:host_busy` 14, `paths` at least 14 |
+| Aged, of 83 | `reread_own` 44, `reread_shared` 26 |
+| `peak-ram`, of 83 | `reread_shared` 38, `detour:host_busy` 14, `paths` at least 14 |
 | Stallers, of 82 | `detour:busy` 58, `detour:host_busy` 12. Detours take 1.6 to 1.8 s on average |
 | New, of 83 | `reread_shared` 62, `reread_own` 15 |
 | Agents, of 28 | `host_queue` 15 |

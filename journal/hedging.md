@@ -42,7 +42,7 @@ All are **simulated** by `lab routesim`: 80 hosts, aged, `peak-ram`, seeds 11 to
 
 On 20 hosts with `modest`, 91.6% and 91.0% of queries completed at three times the load, and 25.0% and 25.4% at ten times. The median at three times was 4.1 and 4.2 s.
 
-**On real processes there is no comparison yet.** Ours was cut off by a time limit that we had set too short. `experiments/routing/hedges.py` runs it, and needs about five minutes.
+**[The comparison on real processes](timing-0-7-0.md) came later.** Our first was cut off by a time limit that we had set too short. `experiments/routing/hedges.py` has further cases, such as overloads.
 Two single runs of the new code **measured** this, on 40 hosts, two lying relays and five cores of a busy machine. No answer failed or was wrong.
 
 | | Median | p99 | Readers | Conversations that colluders hosted |

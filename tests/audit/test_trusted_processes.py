@@ -8,8 +8,9 @@ import psutil
 import pytest
 
 from hearthnet.cli.main import main
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node.folder import Folder
+from tests.devnet import Devnet
 from tests.net.socks import Socks
 
 pytestmark = pytest.mark.real

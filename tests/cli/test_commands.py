@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.net.sockets import split_address
 from hearthnet.node.client import fetch
@@ -19,6 +19,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.visit import visit
 from hearthnet.relay.checkup import Reach, check_reach
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

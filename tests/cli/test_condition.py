@@ -15,12 +15,13 @@ import openai
 import pytest
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.impaired import Impairments, impair
 from hearthnet.node.client import fetch, request
 from hearthnet.node.files import write_key
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -6,11 +6,11 @@ from unittest.mock import Mock
 import pytest
 
 from hearthnet.cli import leave
-from hearthnet.lab.devnet import Devnet
 from hearthnet.node.errors import SetupError
 from hearthnet.node.visit import OutOfReachError
 from tests.cli.person import Person
 from tests.cli.test_open_joins import CLUB
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet
 from tests.cli.person import Person
 from tests.cli.test_open_joins import CLUB, output_of
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

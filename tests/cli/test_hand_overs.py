@@ -4,7 +4,8 @@ from collections import defaultdict
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -8,7 +8,6 @@ import pytest
 
 from hearthnet.cli.main import main
 from hearthnet.gateway.core import Gateway
-from hearthnet.lab.devnet import Devnet
 from hearthnet.lab.world import World
 from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.net.dialling import Dialler, proxy_for
@@ -18,6 +17,7 @@ from hearthnet.node.config import GatewayConfig, HostConfig
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
+from tests.devnet import Devnet
 from tests.net.socks import Socks
 
 pytestmark = pytest.mark.real

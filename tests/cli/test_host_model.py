@@ -8,12 +8,13 @@ from types import SimpleNamespace
 import pytest
 
 from hearthnet.cli.host import _find_model
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

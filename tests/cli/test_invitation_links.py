@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet
 from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.state.invitations import Lapse
 from hearthnet.node.folder import Folder
@@ -14,6 +13,7 @@ from hearthnet.node.joining import parse_join_file
 from hearthnet.node.members import ask_membership
 from hearthnet.node.visit import visit
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

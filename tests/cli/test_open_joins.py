@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from tests.cli.person import Person
+from tests.devnet import Devnet
 from tests.ledger.test_witness_limits import given
 
 pytestmark = pytest.mark.real

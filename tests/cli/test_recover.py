@@ -12,12 +12,13 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.cli import recover as command
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.ledger.consensus.recovery import decode
 from hearthnet.net.wire import encode
 from hearthnet.node.client import read_verdicts
 from hearthnet.node.visit import RELAYS_ASKED
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -9,10 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node.client import read_verdicts
 from tests.cli.person import Person
 from tests.cli.test_recover import each
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -7,8 +7,8 @@ import pytest
 
 from hearthnet.cli import texts
 from hearthnet.lab.bench.workload import prose
-from hearthnet.lab.devnet import Devnet
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

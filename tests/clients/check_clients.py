@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

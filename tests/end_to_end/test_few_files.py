@@ -7,7 +7,7 @@ from http.client import HTTPConnection
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -4,10 +4,10 @@ import ollama
 import openai
 import pytest
 
-from hearthnet.lab.devnet import Devnet
 from hearthnet.models.odds import to_logprob
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, reference
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

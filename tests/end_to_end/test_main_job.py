@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
+from tests.devnet import Devnet
 from tests.end_to_end.folders import contents
 from tests.ports import out_of_the_way
 

@@ -5,8 +5,9 @@ import signal
 import pytest
 from playwright.sync_api import expect
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node import client
+from tests.devnet import Devnet
 from tests.end_to_end.test_main_job import client_of, request
 from tests.gateway.api.conftest import browser  # noqa: F401
 from tests.gateway.api.test_page import page  # noqa: F401

@@ -6,9 +6,10 @@ from threading import Event
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node import client
 from tests.cli.person import Person
+from tests.devnet import Devnet
 from tests.end_to_end.test_main_job import client_of, reference, request
 from tests.gateway.api.conftest import browser  # noqa: F401
 

@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.listing import ListedNode
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

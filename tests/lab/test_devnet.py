@@ -14,7 +14,7 @@ import pytest
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.lab import events, sharing
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.launch import staging
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.launch.ports import Reservation, reserve_anywhere
@@ -26,6 +26,7 @@ from hearthnet.models.request import Message, Request
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import read_genesis
 from hearthnet.node.lock import Lock
+from tests.devnet import Devnet
 from tests.ports import out_of_the_way
 
 pytestmark = pytest.mark.real

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hearthnet.lab import scenes
 from hearthnet.lab.backends.simulated import Simulation
 from hearthnet.lab.checks import judge
-from hearthnet.lab.devnet import Devnet
 from hearthnet.lab.fuzz import engines, limits
 from hearthnet.lab.fuzz.fuzzer import RATES
 from hearthnet.lab.fuzz.mutation import mutate
@@ -18,6 +17,7 @@ from hearthnet.lab.history import History
 from hearthnet.net.link import SecureLink
 from hearthnet.node.system import raise_file_limit
 from hearthnet.overlay.wire import cells
+from tests.devnet import Devnet
 
 linux_only = pytest.mark.skipif(sys.platform != "linux", reason="memory is capped with prlimit")
 

@@ -12,10 +12,21 @@ SIZES = [14, 20, 27]
 SEEDS = range(1, 13)
 
 
+def flood_and_ebb(life):
+    """Guests triple the members, and go before they have seats. So do all the founders it can spare."""
+    guests = life._arrivals(2 * len(life.honest))
+    life._invite(life.lot.choice(life.honest), guests)
+    life.live(0)
+    staying = max(0, life.roster.needed - len(life.colluders)) + life.lot.randint(0, 2)
+    life.stop(guests + life.honest[staying:], life.lot.choice((0, 1)))
+    life.live(1)
+    life.start(life.honest)
+
+
 def rush(seed, hosts):
     life = Life(Random(seed), hosts, guests=2 * hosts, epoch_seconds=4 * HOUR)
     try:
-        life.play([life.rush, life.mend])
+        life.play([lambda: flood_and_ebb(life), life.mend])
     except Violation as violation:
         return str(violation)
     return None

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet
+from tests.devnet import Devnet
 
 
 @pytest.mark.real

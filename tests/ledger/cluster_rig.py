@@ -18,7 +18,7 @@ class Rig(Cluster):
         self.referee = Referee(self)
         self.meddle: Meddler = lambda sender, receiver, message: message
         self.on_start, self.fate = self.referee.on_start, self._fate
-        self.with_presence()
+        self.present = True
 
     def _fate(self, sender: Node, receiver: Node, encoded: bytes) -> list[tuple[float, bytes]]:
         message = self.meddle(sender, receiver, MESSAGES.decode(encoded))

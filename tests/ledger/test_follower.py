@@ -298,7 +298,8 @@ class TestIdle:
             return cluster.prompt_delivery(sender, receiver, message)
 
         cluster.fate = fate
-        cluster.with_presence().start().world.run(20)
+        cluster.present = True
+        cluster.start().world.run(20)
         relay = cluster.relays[0].ledger
         sizes.clear()
         for second in range(40):

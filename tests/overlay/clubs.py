@@ -27,7 +27,7 @@ def start_afresh(network, sightings=None):
         entries.sides.move_early(relay.id)
         if sightings:
             before = len(sightings.crossings)
-            sightings.starts_afresh(relay.operator)
+            sightings.read.pop(relay.operator, None)  # The user lets this one reader over.
             assert len(sightings.crossings) == before
     network.world.run(1)
     network.restart(*network.gateways)

@@ -16,9 +16,10 @@ from pathlib import Path
 
 import openai
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node.client import fetch
 from hearthnet.node.folder import Folder
+from tests.devnet import Devnet
 
 python, release, first_port = sys.argv[1:]
 options = (

@@ -9,7 +9,7 @@ import ollama
 import openai
 import pytest
 
-from hearthnet.lab.devnet import Devnet
+from tests.devnet import Devnet
 from tests.models.llama.unfinished import PROMPT, TOKENS, launcher
 
 pytestmark = pytest.mark.timeout(900)

@@ -213,10 +213,6 @@ class Cluster:
         self.by_id.setdefault(key.id, []).append(node)
         return node
 
-    def with_presence(self) -> "Cluster":
-        self.present = True
-        return self
-
     def founders(self) -> list[SigningKey]:
         relays = len(self.genesis.founders) - len(self.host_keys)
         return [*self.host_keys.values(), *map(partial(key_of, "relay"), range(relays))]

@@ -159,16 +159,6 @@ class Life(Town):
         self.stop(guests, self.lot.choice((0, 1)))
         self.live(1)
 
-    def rush(self) -> None:
-        """Guests triple the members, and go before they have seats. So do all the founders it can spare."""
-        guests = self._arrivals(2 * len(self.honest))
-        self._invite(self.lot.choice(self.honest), guests)
-        self.live(0)
-        staying = max(0, self.roster.needed - len(self.colluders)) + self.lot.randint(0, 2)
-        self.stop(guests + self.honest[staying:], self.lot.choice((0, 1)))
-        self.live(1)
-        self.start(self.honest)
-
     def ambush(self) -> None:
         """Lying doors call every guest as colluders come to lead, and the colluding hosts go."""
         self._steady = self.roster.present >= max(self._averages) - 1

@@ -57,10 +57,6 @@ class Sightings:
         self.look()
         self._join(operator, self.read, self.saw, "read a prompt {} s after it saw the address")
 
-    def starts_afresh(self, operator: bytes) -> None:
-        """The user lets this one reader over."""
-        self.read.pop(operator, None)
-
     def _sees(self, ip: str) -> None:
         if operator := self._relays.get(ip):
             self._join(operator, self.saw, self.read, "saw the address {} s after it read a prompt")

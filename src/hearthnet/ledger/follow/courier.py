@@ -32,10 +32,6 @@ class Courier:
         self._turns: Counter[type] = Counter()
         self._submissions: deque[_Submission] = deque(maxlen=MAX_SUBMISSIONS)
 
-    @property
-    def busy(self) -> bool:
-        return bool(self._submissions)
-
     def link_up(self, link: Link, scout: bool = False) -> bool:
         """Return whether the link is new."""
         if link in self.links:

@@ -22,4 +22,18 @@ A text's counting hosts are now ranked only if the host is that near, too. We di
 Two things move a duty without a neighbour changing. The uninvited hosts' share of slots follows their number, so a host also looks again whenever that share has moved by 1/256.
 Until then it may be sent a prompt for a slot that it doesn't know of, and fetches the text as any other host would. Counting hosts are ranked by the median speed, and their copy is only a spare, so that waits for the epoch's turn.
 
-**What is left** still grows with the bulletin, which is capped: one pass over all slots every three minutes or so. An index of the slots' points would make that a search, for 8 bytes a slot in every host. Not built.
+## Only texts that it holds or could fetch
+
+That left one pass over all slots every three minutes or so, and one in every host at once at each epoch's turn. Among 3,000 hosts, [the turn's p99 was 7 s](where-the-time-goes.md#after-4386c6f6) on machines of 125 hosts.
+We had meant to cure it with an index of the slots' points. But since a host gets a text [only from a prompt](sharing-by-lot.md), it can do nothing about a duty that it finds for any text but a published one. So it no longer looks.
+
+| One host's CPU, in ms. Single runs on a busy machine | Before | Now |
+|---|---|---|
+| A second among 3,000 hosts, and among 30,000 (`duties.py`) | 1.5, 9.3 | **0.03, 0.18** |
+| ... if every text is published | | 1.8, 8.8 |
+| A turn, with 4,500 texts (`sweep_cost.py`, in `experiments/short-turns-earn-no-slots.patch`) | 90 to 114 | **1 to 2** |
+| ... the turn that gives all texts their seed | 228 to 284 | **3** |
+
+The price is that a prompt with a text which its host lacks now pays for the search, once in those three minutes: up to about 10 ms for the widest text among 3,000 hosts (computed). Such a prompt waits far longer for its text anyway.
+
+**What is left** grows with the published texts, and a member may call any of its listings published. So the worst case is as it was.

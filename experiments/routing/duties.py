@@ -17,14 +17,15 @@ from hearthnet.models.standin import STANDIN
 from hearthnet.routing.hosts import Hosts
 
 
-def milliseconds_a_second(hosts, texts, blocks):
+def milliseconds_a_second(hosts, texts, blocks, public):
     random, world = Random(1), World(1)
     ledger = ScriptedLedger(STANDIN, (host_record(n, STANDIN.name, 2500) for n in range(hosts)))
     shares, bulletin = [1 / rank for rank in range(1, texts + 1)], ledger.roster.bulletin
     grains = 5 * hosts * GRAINS / sum(shares)
     for share in shares:
         tag = random.randbytes(4)
-        bulletin[tag] = Listing(tag, b"text", STANDIN.name, b"", 0, ends=1, grains=int(grains * share))
+        its = int(grains * share)
+        bulletin[tag] = Listing(tag, b"text", STANDIN.name, b"", 0, ends=1, grains=its, public=public)
     own, tags, spent = ledger.roster.numbered[0].id, list(bulletin), 0.0
     Texts(world.machine("host"), ledger, Hosts(ledger), own, None, print, lambda *_: None)
     ledger.advance([])
@@ -43,4 +44,5 @@ def milliseconds_a_second(hosts, texts, blocks):
 
 if __name__ == "__main__":
     for size in ((80, 160, 10),) if "--quick" in sys.argv else ((3000, 6000, 900), (30_000, 6000, 100)):
-        print(f"{size[0]} hosts, {size[1]} texts: {milliseconds_a_second(*size):.2f} ms a second")
+        usual, published = (milliseconds_a_second(*size, public) for public in (False, True))
+        print(f"{size[0]} hosts, {size[1]} texts: {usual:.2f} ms a second, {published:.2f} if all public")

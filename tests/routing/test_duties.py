@@ -10,7 +10,8 @@ from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
 from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing, Widened
-from hearthnet.ledger.roster import Departed, Listed
+from hearthnet.ledger.records import Epoch
+from hearthnet.ledger.roster import Departed, EpochSet, Listed
 from hearthnet.models.outline import Outline
 from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN, StandinEngine
@@ -85,6 +86,17 @@ def test_a_host_looks_at_no_slot_when_a_far_host_leaves_and_at_one_when_a_text_g
     assert not looks
     network.widen(min(network.bulletin.keys() - network.sought))
     assert len([number for number in looks if number >= COUNTERS]) == 1 and len(looks) <= 1 + COUNTERS
+
+
+def test_a_host_looks_at_no_slot_of_a_text_that_it_neither_holds_nor_could_fetch(monkeypatch):
+    network, looks = Watched(200, [40] * 20), []
+    network.advance(replace(entry, public=False, lapses=1) for entry in network.bulletin.values())
+    assert {tag for tag in network.bulletin if network.texts.lacks(tag)} == network.duties() != set()
+    has_slot = ring.has_slot
+    monkeypatch.setattr(ring, "has_slot", lambda *given: looks.append(given) or has_slot(*given))
+    network.advance([EpochSet(Epoch(1, network.ledger.time, bytes(32), (), {}), 0)])
+    network.widen(min(network.bulletin))
+    assert len(network.ledger.roster.bulletin) == 20 and not looks
 
 
 def test_a_host_stays_a_slot_while_a_width_wavers_below_half_of_the_hosts():

@@ -12,6 +12,7 @@ from importlib.util import find_spec
 from pathlib import Path
 
 from hearthnet.cli import options
+from hearthnet.cli.options import share
 from hearthnet.lab.bench.live import Load, run_load
 from hearthnet.lab.bench.past import after, before
 from hearthnet.lab.bench.records import WRONG, Run
@@ -44,8 +45,8 @@ def add_workload(
     add("--warmup", type=options.count, help=f"seconds not reported (default: {warmup}, or 0 for a file)")
     add("--age", type=options.count, default=0, metavar="SECONDS", help="of history before the warm-up")
     add("--load", type=_above_zero(float), default=1.0, help="traffic a host, as a multiple of the peak's")
-    add("--tools", type=_share, default=0.0, metavar="SHARE", help="of --traffic's conversations call tools")
-    add("--held", type=_share, default=0.0, metavar="SHARE", help="of its other answers wait for jurors")
+    add("--tools", type=share, default=0.0, metavar="SHARE", help="of --traffic's conversations call tools")
+    add("--held", type=share, default=0.0, metavar="SHARE", help="of its other answers wait for jurors")
     add("--seed", type=options.count, default=1, help="decides the traffic (default: 1)")
     parser.set_defaults(traffic_warmup=warmup)
 
@@ -226,12 +227,6 @@ def _above_zero(kind: type[float]) -> Callable[[str], float]:
         return kind(text)
 
     return number_above_zero
-
-
-def _share(text: str) -> float:
-    if not 0 <= float(text) <= 1:
-        raise argparse.ArgumentTypeError("give a share from 0 to 1")
-    return float(text)
 
 
 def _window(text: str) -> tuple[float, float]:

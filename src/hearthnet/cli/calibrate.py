@@ -13,7 +13,7 @@ from hearthnet.ledger.state.decrees import model_fault
 from hearthnet.models.catalog import llama_extra
 from hearthnet.models.engine import EngineError
 from hearthnet.models.standin import STANDIN
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, remove_file, write_json
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
@@ -45,7 +45,7 @@ def run(args: argparse.Namespace) -> int:
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
     founder = options.operator_folder(args.dir) if args.propose else None
     options.route_downloads(Folder(args.dir or options.home() / "host"))
-    try:
+    with reporting(EngineError):
         with llama_extra():
             from hearthnet.models.llama.calibration import CAUGHT_SHARE, calibrate
             from hearthnet.models.llama.sources import choose_file, default_name
@@ -58,8 +58,6 @@ def run(args: argparse.Namespace) -> int:
         # A calibration can take hours, so its file is tried first.
         _write_new(out := args.out or Path(f"{name}.json"), None)
         model, on_gpu, caught = calibrate(source, name, args.context, args.answers, args.jobs)
-    except EngineError as error:
-        raise SetupError(str(error)) from error
     try:
         _write_new(out, model)
     except SetupError as error:

@@ -22,7 +22,7 @@ from hearthnet.net.sockets import split_address
 from hearthnet.node.access import check_exposure
 from hearthnet.node.condition import Problem, worst_first
 from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.process import bind_error
 from hearthnet.node.state import check_checkpoint, check_state
@@ -144,12 +144,10 @@ def _entries(folder: Folder, relays: list[bytes]) -> str:
 
 
 def _engine(model: Model, config: HostConfig, running: bool) -> str:
-    try:
+    with reporting(EngineError):
         if not running:  # A running host has the memory that would be looked for.
             check_fit(model, engine_settings(config))
         return unused_gpu(model, config.gpu_layers) or f"it serves {model.name}, which the network has"
-    except EngineError as error:
-        raise SetupError(str(error)) from error
 
 
 def _clock(error: float) -> str:

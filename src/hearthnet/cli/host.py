@@ -12,7 +12,7 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.models.catalog import check_fit
 from hearthnet.models.engine import EngineError
 from hearthnet.node.config import HostConfig
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder
 from hearthnet.node.visit import Visit, visit
@@ -39,10 +39,8 @@ def check_start(
     model = visit(folder, partial(_find_model, config.model, may_wait=may_wait))
     folder.infer_config(model=model.name)
     if setup.is_joining(folder, args):
-        try:
+        with reporting(EngineError):
             check_fit(model, engine_settings(config))
-        except EngineError as error:
-            raise SetupError(str(error)) from error
     return model
 
 

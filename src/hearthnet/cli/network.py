@@ -20,7 +20,7 @@ from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
 from hearthnet.ledger.state.invitations import Lapse
 from hearthnet.ledger.state.transactions import Offer, encode_transaction
 from hearthnet.net.wire import encode
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.invitation_links import Ticket, dated_offer, issue, revoke_all, try_out
@@ -81,10 +81,8 @@ def _create(args: argparse.Namespace) -> None:
     if shared := [address for address, relays in addresses.items() if relays > 1]:
         raise SetupError(f"several relays' cards have the address {shared[0]}; each needs its own")
     parameters = options.parameters([("founder_quota", 0), *args.set])
-    try:
+    with reporting(GenesisError):
         genesis = found(args.name, int(time.time() * 1000), parameters, models, applications)
-    except GenesisError as error:
-        raise SetupError(str(error)) from error
     _deliver(JoinFile.of(genesis), args.out)
     founders = Founders(genesis)
     _tell(f"Created {network_name(genesis)}. Each founder should see that name and number on joining.")

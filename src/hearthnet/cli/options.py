@@ -14,7 +14,7 @@ import msgspec
 from hearthnet.ledger.records import Model, Parameters
 from hearthnet.node.cards import Card
 from hearthnet.node.config import KINDS
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, read_json
 from hearthnet.node.folder import Folder
 
@@ -86,6 +86,12 @@ def count(text: str) -> int:
     return int(text)
 
 
+def share(text: str) -> float:
+    if not 0 <= float(text) <= 1:
+        raise argparse.ArgumentTypeError("give a share from 0 to 1")
+    return float(text)
+
+
 def assignment(text: str) -> tuple[str, Any]:
     """KEY=VALUE, where the value is read as in TOML, except that text needs no quotes."""
     key, equals, value = text.partition("=")
@@ -147,8 +153,6 @@ def model(name: str) -> Model:
     if not Path(name).exists():
         raise SetupError(f"{name} is neither a file nor a built-in model ({', '.join(BUILT_IN)})")
     described = read_json(Path(name), Model, "a model's description")
-    try:
+    with reporting(EngineError, about=name):
         check_engine(described)
-    except EngineError as error:
-        raise SetupError(f"{name}: {error}") from error
     return described

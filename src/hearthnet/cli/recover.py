@@ -35,7 +35,7 @@ from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
@@ -190,10 +190,8 @@ def run(args: argparse.Namespace) -> int:
             raise SetupError(f"this step is for a relay, and {folder.path} is not one")
     if args.step in (_apply, _waive):
         folder.lock.take()
-    try:
+    with reporting(RecoveryError):
         visit(folder, partial(args.step, args))
-    except RecoveryError as error:
-        raise SetupError(str(error)) from error
     return 0
 
 
@@ -500,10 +498,8 @@ def _show_witnesses(draft: Recovery, halt: _Halt) -> None:
 
 
 def _read(path: Path) -> Recovery:
-    try:
+    with reporting(RecoveryError, about=path):
         return recovery.decode(read_bytes(path))
-    except RecoveryError as error:
-        raise SetupError(f"{path}: {error}") from error
 
 
 def _save(path: Path, folder: Folder, draft: Recovery) -> None:

@@ -7,7 +7,7 @@ from hearthnet.models import llama
 from hearthnet.models.catalog import llama_extra, unused_gpu
 from hearthnet.models.engine import EngineError
 from hearthnet.models.settings import EngineSettings
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.folder import Folder
 
 
@@ -30,12 +30,10 @@ def run(args: argparse.Namespace) -> int:
         gpu_layers=args.gpu_layers,
         memory_gb=max(0, args.memory_gb),
     )
-    try:
+    with reporting(EngineError):
         with llama_extra():
             from hearthnet.models.llama.self_test import HEADROOM, open_tested
         engine, report = open_tested(model, settings)
-    except EngineError as error:
-        raise SetupError(str(error)) from error
     engine.close()
     print(f"{engine.path} holds {model.name}.")
     print(f"This machine's results use {report.excess:.0%} of the tolerance, and may use {HEADROOM:.0%}.")

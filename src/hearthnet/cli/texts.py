@@ -13,7 +13,7 @@ from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models.outline import STEP_BYTES, Outline, listing_tags, part_tags, run_tags
 from hearthnet.models.passages import passage_tags
 from hearthnet.models.request import Request, RequestError
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 
 ACTIONS = {
     "reserve-text": "keep a text's place in the list against its variants and junk",
@@ -63,10 +63,8 @@ def _tags_of(request: Request) -> set[bytes]:
 
 
 def _request_in(file: str) -> Request:
-    try:
+    with reporting(OSError, RequestError, about=f"{file} must hold the body of a chat completion request"):
         request = parse_chat(options.path(file).read_bytes()).request
-    except (OSError, RequestError) as error:
-        raise SetupError(f"{file} must hold the body of a chat completion request: {error}") from error
     if not Outline.of(request).families:
         raise SetupError(f"{file} has no tools, system prompt or document that is long enough to list")
     return request

@@ -201,7 +201,7 @@ class Handle(Protocol):
     def claim(self) -> Claim | None:
         """The soonest, while any host is reading."""
 
-    def cancel(self) -> None: ...
+    def cancel(self) -> object: ...
 
     def may_deliver(self) -> bool:
         """Whether its completion may be shown at this moment. If not, it has failed, or ask again soon."""

@@ -33,7 +33,7 @@ Callback = Callable[[], object]
 
 
 class Timer(Protocol):
-    def cancel(self) -> None: ...
+    def cancel(self) -> object: ...
 
 
 class Clock:

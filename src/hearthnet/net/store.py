@@ -1,9 +1,12 @@
 """What a core may know of its disk: an ordered map of bytes, changed in atomic batches."""
 
-from collections.abc import Callable, Mapping
-from typing import Protocol
+from collections.abc import Callable, Mapping, MutableMapping
+from typing import Protocol, TypeVar
 
 from hearthnet.net.runtime import Runtime
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 Batch = Mapping[bytes, bytes | None]
 """Keys and their new values. None deletes."""
@@ -63,7 +66,7 @@ class MemoryStore:
         """Memory isn't checked for damage."""
 
 
-def apply_batch(items: dict[bytes, bytes], batch: Batch) -> None:
+def apply_batch(items: MutableMapping[K, V], batch: Mapping[K, V | None]) -> None:
     for key, value in batch.items():
         if value is None:
             items.pop(key, None)

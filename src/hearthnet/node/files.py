@@ -16,7 +16,7 @@ import msgspec
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.paths import mode_of
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.system import others_can_read, sync_file, sync_folder
 
 T = TypeVar("T")
@@ -72,10 +72,8 @@ def read_text(path: Path) -> str:
 def read_json(path: Path, kind: type[T], what: str) -> T:
     if not (text := read_text(path).strip()):
         raise SetupError(f"{path} is empty, and not {what}; the command that wrote it may have failed")
-    try:
+    with reporting(msgspec.DecodeError, RecursionError, about=f"{path} is not {what}"):
         return msgspec.json.decode(text, type=kind)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise SetupError(f"{path} is not {what}: {error}") from error
 
 
 def write_json(path: Path, value: Any, durable: bool = True, secret: bool = False) -> None:

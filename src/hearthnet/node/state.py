@@ -18,7 +18,7 @@ from hearthnet.net.sqlite_file import StoreError, damage
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, MemoryStore, Store
 from hearthnet.node import copies, system
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import draft_of, exists, read_bytes, write_after, write_file
 from hearthnet.node.folder import Folder
 
@@ -56,10 +56,8 @@ def has_bypassed(folder: Folder, checkpoint: bytes) -> bool:
 
 def check_state(folder: Folder) -> str:
     """Raises SetupError if the store is damaged. It is only read, and its node may be running."""
-    try:
+    with reporting(StoreError):
         fault = damage(folder.store_path)
-    except StoreError as error:
-        raise SetupError(str(error)) from error
     if fault:
         raise SetupError(f"{folder.store_path} is damaged ({fault}); restart the node, which repairs it")
     return "its store is whole"

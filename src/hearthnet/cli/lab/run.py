@@ -26,7 +26,7 @@ from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.report import broken, report_on
 from hearthnet.lab.scenario import Scenario
 from hearthnet.lab.scenes import SCENES, with_scenes
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import make_folder, read_json, write_json
 from hearthnet.node.lock import Lock
 
@@ -110,10 +110,8 @@ def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
     }
     for key, value in args.changes:
         (fields["parameters"] if key in fields["parameters"] else fields)[key] = value
-    try:
+    with reporting(msgspec.ValidationError, about="--with"):
         scenario = msgspec.convert(fields, Scenario)
-    except msgspec.ValidationError as error:
-        raise SetupError(f"--with: {error}") from error
     scenario = with_scenes(scenario, args.scene) if args.scene else scenario
     scenario.check()
     return scenario
@@ -136,10 +134,8 @@ def _job(args: argparse.Namespace, seed: int, mutant: str | None) -> Job:
     if args.scene or dict(args.changes).keys() - kinds.keys():
         raise SetupError(f"{name} has no scenes, and its options are: {', '.join(kinds) or 'none'}")
     for key, value in args.changes:
-        try:
+        with reporting(msgspec.ValidationError, about=f"--with {key}"):
             given[key] = options.model(str(value)) if key == "model" else msgspec.convert(value, kinds[key])
-        except msgspec.ValidationError as error:
-            raise SetupError(f"--with {key}: {error}") from error
     return partial(catalog.play, name, seed, **given)
 
 

@@ -75,11 +75,11 @@ class HttpGateway:
         self._url = url.rstrip("/").removesuffix("/v1") + "/v1/chat/completions"
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def ask(self, request: Request, options: Options, listener: Asker) -> "_Asking":
+    def ask(self, request: Request, options: Options, listener: Asker) -> asyncio.Task[None]:
         task = asyncio.create_task(self._ask(request, options, listener))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        return _Asking(task)
+        return task
 
     async def _ask(self, request: Request, options: Options, listener: Asker) -> None:
         headers = {"Content-Type": "application/json"}
@@ -106,14 +106,6 @@ class HttpGateway:
             reader.abandon()
             raise
         reader.close(dropped)
-
-
-class _Asking:
-    def __init__(self, task: asyncio.Task[None]) -> None:
-        self._task = task
-
-    def cancel(self) -> None:
-        self._task.cancel()
 
 
 class ReplyReader:

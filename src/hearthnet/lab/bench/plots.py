@@ -14,7 +14,7 @@ from hearthnet.lab.history import History
 from hearthnet.lab.launch.plan import ROLES
 from hearthnet.lab.report import IDLE_SECONDS, all_usage, loaded
 from hearthnet.lab.usage import summarise, timeline
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import reporting
 
 _ADDED = "added time to first token (s)"
 # Each measure's label, and what turns it into that unit.
@@ -113,10 +113,8 @@ def _mean_and_largest(
 
 
 def _save(figure: Figure, path: Path) -> None:
-    try:
+    with reporting(OSError, ValueError, about=f"can't write the plot {path}"):
         figure.savefig(path, dpi=100)
-    except (OSError, ValueError) as error:
-        raise SetupError(f"can't write the plot {path}: {error}") from error
 
 
 def _percentiles(axes: Axes, parts: Figures, label: str, numeric: bool) -> None:

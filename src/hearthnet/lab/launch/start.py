@@ -14,7 +14,7 @@ from hearthnet.lab.launch.supervisor import Supervisor
 from hearthnet.lab.listing import FILE_NAME
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS
 from hearthnet.ledger.state.founding import GenesisError
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import make_folder, read_json, write_json
 from hearthnet.node.lock import Lock
 from hearthnet.node.needs import STURDY_RELAYS
@@ -65,10 +65,8 @@ def _found(root: Path, plan: Plan) -> None:
         nodes.plan_config(plan, place)
     if (root / nodes.GENESIS).exists():
         raise SetupError(f"{root} holds a {nodes.GENESIS} that is not a test network's; use another --dir")
-    try:
+    with reporting(GenesisError):
         genesis = plan.genesis()
-    except GenesisError as error:
-        raise SetupError(str(error)) from error
     write_json(root / nodes.COLLUDERS, plan.colluders())
     write_json(root / nodes.GENESIS, genesis)
     write_json(root / _PLAN, plan)

@@ -22,6 +22,7 @@ from hearthnet.ledger.jury import Jury, jury
 from hearthnet.ledger.records import Age, Node, Role, Standing, Verdict
 from hearthnet.ledger.ring import Ring, discard, place
 from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Listed, Roster, judging, offering
+from hearthnet.net.store import apply_batch
 from hearthnet.net.wire import Record
 
 K = TypeVar("K")
@@ -220,16 +221,8 @@ class Writes(Record):
 
     def apply(self, tables: Tables, registers: Registers) -> Registers:
         for name in TABLES:
-            _overwrite(getattr(tables, name), getattr(self, name))
+            apply_batch(getattr(tables, name), getattr(self, name))
         return replace(registers, **self.registers)
-
-
-def _overwrite(table: MutableMapping[K, V], written: Mapping[K, V | None]) -> None:
-    for key, value in written.items():
-        if value is None:
-            table.pop(key, None)
-        else:
-            table[key] = value
 
 
 def in_order(table: Mapping[Any, V]) -> dict[Any, V]:
@@ -274,7 +267,7 @@ class Layer(MutableMapping[K, V]):
     def flattened(self) -> dict[K, V]:
         """A copy, which is ten times as fast to walk."""
         copied = dict(self._base)
-        _overwrite(copied, self._written)
+        apply_batch(copied, self._written)
         return copied
 
     def written(self) -> dict[K, V | None]:

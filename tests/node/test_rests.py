@@ -107,3 +107,17 @@ def test_a_rest_that_ends_before_it_began_cuts_nothing(parts, may_serve):
         assert (parts.host.drain.call_args.args == (False,)) == may_serve
 
     asyncio.run(play())
+
+
+def test_a_host_that_goes_on_judging_keeps_its_models_and_takes_no_queries_even_after_a_pause(parts):
+    async def play():
+        subject, night = rests.Rests(parts.host, parts.engines, 0, lambda: True), PAUSED._replace(judges=True)
+        parts.host.streams, parts.host.doors.busy.return_value = 0, []
+        for reason in (night, PAUSED, night, None):
+            subject.follow(reason)
+            await settle()
+            assert subject.off == parts.engines.rest.call_args.args[0] == (reason is PAUSED)
+            assert (parts.host.drain.call_args.args == (False,)) == (reason is None)
+        assert parts.host.presence.leave.call_count == 1
+
+    asyncio.run(play())

@@ -14,7 +14,7 @@ from functools import partial
 from hearthnet.audit.messages import PING
 from hearthnet.audit.prompts import as_a_user_sends, logprobs_request, made_up_request, probe_request
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import offering
+from hearthnet.ledger.roster import may_offer
 from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.text import estimate_tokens
@@ -116,7 +116,9 @@ class Probe:
     def _target(self) -> Node | None:
         ledger = self._client.ledger
         host = ledger.roster.nodes.get(self._host) if ledger.leased() else None
-        return host if host and offering(host) and host.model in ledger.roster.models else None
+        # Guard: test_a_staller_that_asks_for_no_queries_is_still_probed_and_suspended
+        # Without it: return host if host and may_offer(host) and not host.only_judges else None
+        return host if host and may_offer(host) and host.model in ledger.roster.models else None
 
     def _send_ping(self) -> None:
         if host := self._target():

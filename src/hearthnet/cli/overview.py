@@ -11,7 +11,7 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.node.condition import LOOK_AROUND, assess_network, moment
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.losses import losses
+from hearthnet.node.losses import losses, night_lines
 from hearthnet.node.needs import census, margin
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import ask_relays
@@ -56,7 +56,7 @@ async def _show(visitor: Visit) -> bool:
     found = census(roster)
     if advancing:
         lines[-1] += f" {margin(spare)}"
-        lines += [*found.lines(), *losses(roster, spare, visitor.plan()).lines()]
+        lines += [*found.lines(), *losses(roster, spare, visitor.plan()).lines(), *night_lines(roster)]
     print(printable("\n".join(lines)))
     return not (problems or found.lacks)
 

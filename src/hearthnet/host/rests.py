@@ -2,6 +2,7 @@
 
 It declines new queries and finishes its own. It then leaves the roster, so that no one waits for it, and
 finishes the hearings that it has taken. Only then does it go off duty, and free its models.
+A host that goes on judging does only the first.
 """
 
 import asyncio
@@ -37,9 +38,14 @@ class Rests:
     def follow(self, reason: Rest | None) -> None:
         """Rest while there is a reason. A turn that is under way is given up where it stands."""
         before, self.reason = self.reason, reason
-        if bool(reason) != bool(before):
+        if (reason and reason.judges) != (before and before.judges):
             self.close()
-            self._turning = asyncio.create_task(self._go() if reason else self._return())
+            self._turning = asyncio.create_task(self._return() if self.judging or not reason else self._go())
+
+    @property
+    def judging(self) -> bool:
+        """Whether it rests only from queries."""
+        return bool(self.reason and self.reason.judges)
 
     def close(self) -> None:
         if self._turning:
@@ -67,7 +73,7 @@ class Rests:
         self._cut(False)
         if self._may_serve():
             self._host.presence.stay()
-            self._host.drain(False)
+            self._host.drain(self.judging)
 
     def _may_go(self) -> bool:
         """Whether it has no answers, or a host that every gateway may use could continue them without it."""

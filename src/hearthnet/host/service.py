@@ -15,6 +15,7 @@ from hearthnet.audit.abstention import Abstention
 from hearthnet.host.core import Host
 from hearthnet.host.hours import PAUSED, Rest, reason_to_rest
 from hearthnet.host.rests import Rests
+from hearthnet.host.rivals import Meter, Rivals
 from hearthnet.host.totals import Totals
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
 from hearthnet.ledger.roster import Change, Judged, on_trial
@@ -39,7 +40,7 @@ from hearthnet.overlay.wire.shares import THRESHOLD
 
 log = logging.getLogger(__name__)
 
-# How often the hours and the daily data are looked at, and an idle host's totals written.
+# How often the hours, the daily data and other programs are looked at, and an idle host's totals written.
 _LOOK_SECONDS = 5.0
 _LOOKS_A_SAVE = 12
 
@@ -54,6 +55,7 @@ def engine_settings(config: HostConfig) -> EngineSettings:
         cache_tokens=config.cache_tokens,
         memory_gb=config.memory_gb,
         disk_gb=config.disk_gb,
+        low_priority=config.low_priority,
     )
 
 
@@ -73,6 +75,7 @@ class HostService(ListedService):
         self._model = model
         self._seconds_served = 0.0
         self._hears = True
+        self._rivals = Rivals()
         self._totals = Totals(folder.store_path.with_name("totals.json"))
         try:
             loader = Loader(runtime, model, engine_settings(config))
@@ -89,13 +92,15 @@ class HostService(ListedService):
         )
         self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
-        Abstention(self._host.duty, folder.key, self._abstentions)
+        Abstention(self._host.duty, folder.key, self._abstentions, self._only_judges)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
         self.verdicts = OwnVerdicts(self._host.ledger, self.id)
         self._count()
         if rest := self._reason_to_rest():
-            self._host.leave()  # Before it has announced itself.
-            self._rests.follow(rest)
+            self._host.drain()
+            if not rest.judges:
+                self._host.leave()  # Before it has announced itself.
+            self._follow(rest)
 
     def _judging_engine(self, model: Model) -> Engine | None:
         return self._engines.get(model) if self._hears else None
@@ -110,6 +115,11 @@ class HostService(ListedService):
     def _abstentions(self) -> set[str]:
         node = self._host.duty.roster.nodes.get(self.id)
         return self._engines.abstentions(said=node.abstains if node else ())
+
+    def _only_judges(self) -> bool:
+        """It stays so through a pause, or it would be sent queries on its way out and back."""
+        rest = reason_to_rest(self._config, time.localtime(), bytes_today=0)
+        return bool(rest and rest.judges)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._model_replaced():
@@ -126,7 +136,13 @@ class HostService(ListedService):
         return not (self.stopping or self._model_replaced())
 
     async def attend(self) -> None:
-        await asyncio.gather(self._keep_hours(), self._learn_of_bans())
+        await asyncio.gather(self._keep_hours(), self._learn_of_bans(), self._watch_rivals())
+
+    async def _watch_rivals(self) -> None:
+        meter = Meter() if self._config.give_way else None
+        while meter:
+            await asyncio.sleep(_LOOK_SECONDS)
+            self._rivals.see(await asyncio.to_thread(meter.share), _LOOK_SECONDS)
 
     async def _learn_of_bans(self) -> None:
         """A host may have been judged while it was away. Old verdicts are fetched only if it seems so."""
@@ -147,14 +163,18 @@ class HostService(ListedService):
             self._seconds_served += _LOOK_SECONDS * self._host.ready
 
     def _reason_to_rest(self) -> Rest | None:
-        limit = reason_to_rest(self._config, time.localtime(), self._totals.sums["bytes_today"])
-        return PAUSED if self.folder.paused else limit
+        used, busy = self._totals.sums["bytes_today"], self._rivals.busy
+        return PAUSED if self.folder.paused else reason_to_rest(self._config, time.localtime(), used, busy)
+
+    def _follow(self, rest: Rest | None) -> None:
+        self._rests.follow(rest)
+        self.ALL_WELL = f"Verified. {rest.reason}" if rest and rest.judges else HostService.ALL_WELL
 
     def _look(self) -> None:
         self._count()
         if (rest := self._reason_to_rest()) != self._rests.reason:
             self._totals.save()  # Or a host that is killed now would serve on past its limit.
-            self._rests.follow(rest)
+            self._follow(rest)
             self.wait_anew()
             self.report()
 
@@ -231,13 +251,17 @@ class HostService(ListedService):
 
     def own_problems(self) -> Iterator[Problem]:
         yield from super().own_problems()
-        if rest := self._rests.reason:
+        if (rest := self._rests.reason) and not rest.judges:
             text = rest.reason if self._rests.off else f"{rest.reason} It is finishing its work first."
             since = self.folder.paused_since
             yield Problem(Cause.RESTING, text, rest.remedy, command(self.folder, *rest.lifted_by), since)
         elif self._rests.off:
             remedy = self._engines.own_trouble and f"{self._engines.own_trouble} It tries again by itself."
             yield Problem(Cause.MODEL_UNLOADED, f"Waiting for {self._model.name} to be loaded again.", remedy)
+        node = self._host.ledger.roster.nodes.get(self.id)
+        if self._rests.judging and node and not node.member:
+            text, remedy = "This host has no invitation, so it judges nothing.", "To free its memory instead:"
+            yield Problem(Cause.CANNOT_JUDGE, text, remedy, command(self.folder, "host", "--no-keep-judging"))
         for name, cause in self._engines.lacking().items():
             text = f"This host is a juror of {name}, and can't judge it."
             yield Problem(Cause.CANNOT_JUDGE, text, f"{cause} It tries again by itself.")
@@ -252,6 +276,8 @@ class HostService(ListedService):
             return "Listed. Waiting for the jury to pass this host's answer to its challenge."
         if node.moving:
             return f"Judging, until its answers under {node.model} can't be judged any more."
+        if node.only_judges != self._rests.judging:
+            return "Verified, and telling the ledger whether it takes queries."
         if len(node.doors) < THRESHOLD:
             return "Verified, but the ledger lists too few relays of other operators to give it two doors."
         return "Verified, and linking to its doors."

@@ -135,6 +135,8 @@ class Node(Record, gc=False):
     """The founder who brought a member in, directly or not. Empty if that is its own operator."""
     age: Age = Age.NEW
     """How much an uninvited host would lose with its key."""
+    only_judges: bool = False
+    """Whether a host has asked for no queries. It stays present, and is judged and probed as before."""
 
     @property
     def tree(self) -> bytes:

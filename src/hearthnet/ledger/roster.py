@@ -498,9 +498,14 @@ def serving(node: Node) -> bool:
     return node.role is Role.HOST and node.standing is Standing.VERIFIED and bool(node.sealing_key)
 
 
-def offering(node: Node) -> bool:
-    """Whether it takes queries. A host that is changing its model only judges."""
+def may_offer(node: Node) -> bool:
+    """Whether it could take queries. A host that is changing its model only judges."""
     return serving(node) and not node.moving and not node.untried
+
+
+def offering(node: Node) -> bool:
+    """Whether it takes queries."""
+    return may_offer(node) and not node.only_judges
 
 
 def on_trial(node: Node) -> bool:

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 
@@ -11,6 +12,8 @@ import msgspec
 
 # More threads than this mostly wait for memory.
 _MAX_DEFAULT_THREADS = 8
+# On a busy core, Linux gives such a thread a tenth of the time.
+_NICENESS = 10
 OWN_GROUP, GROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 MEMORY_INFO, VM_STAT = Path("/proc/meminfo"), Path("/usr/bin/vm_stat")
 
@@ -37,6 +40,8 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """The most memory beside the weights of the host's own model. 0 takes a share of what is free."""
     disk_gb: float = 20.0
     """The most disk for models that the host fetches only to judge them."""
+    low_priority: bool = False
+    """Whether the model's threads run behind other programs."""
 
     @property
     def cap(self) -> float:
@@ -47,6 +52,12 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         """By default half the cores: the others are mostly their hyperthreads, and the owner needs some."""
         # Threads beyond a quota are all paused together, for most of each period.
         return max(1, min([self.threads or min(_MAX_DEFAULT_THREADS, cores() // 2), *_quotas()]))
+
+
+def lower_priority() -> None:
+    """On Linux of this thread and those that it starts, and on macOS of the whole process."""
+    with suppress(OSError):  # A service may be forbidden to.
+        os.setpriority(os.PRIO_PROCESS, 0, max(_NICENESS, os.getpriority(os.PRIO_PROCESS, 0)))
 
 
 def cores() -> int:

@@ -163,6 +163,13 @@ class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
     hours: Annotated[
         str, Meta(description='When to serve each day, in local time, as "22:00-07:00". If empty, always.')
     ] = ""
+    keep_judging: Annotated[
+        bool, Meta(description="Outside its hours, stay on as a juror, which helps to keep the network open.")
+    ] = False
+    low_priority: Annotated[bool, Meta(description="Run models behind other programs.")] = True
+    give_way: Annotated[
+        bool, Meta(description="Rest while other programs keep the processor or an NVIDIA card busy.")
+    ] = False
     daily_gb: Annotated[
         float,
         Meta(

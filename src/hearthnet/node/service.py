@@ -20,7 +20,7 @@ from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.condition import Cause, Contact, Problem, assess, forked, moment
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.losses import losses
+from hearthnet.node.losses import losses, night_lines
 from hearthnet.node.needs import census, margin
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.client.choice import Plan
@@ -150,12 +150,16 @@ class Service(ABC):
         count = {0: "none", 1: "one"}.get(held, held)
         seat = f", of which this relay has {count}" if self.folder.config.role == "relay" else ""
         committee = f"The committee has {votes.total()} seats{seat}. {margin(self._spare_seats())}"
+        founder = self.folder.config.role != "gateway" and roster.founders.operator_of(
+            self.folder.operator.id
+        )
         return [
             *lines,
             f"The network in epoch {roster.epoch.number}, at {block}:",
             committee,
             *census(roster).lines(),
             *losses(roster, self._spare_seats(), self.plan()).lines(),
+            *(night_lines(roster) if founder else ()),
         ]
 
     def plan(self) -> Plan | None:

@@ -75,6 +75,7 @@ def sample_bodies(roster: Roster, time: int, key: SigningKey, lot: Random) -> li
         tx.Decree(time, tx.Shrink(1, 1)),
         tx.Call(time, (host.number,)),
         tx.Abstain(time, (model.name,)),
+        tx.OnlyJudge(time, ()),
         tx.Vouch(max(0, epoch - 1), ((host.number, 1),)),
         tx.Wishes(time, (Wish(b"part", b"text", 1),)),
         tx.Dispute.of([tx.Transaction.signed(roster.network, key, finding)]),

@@ -8,7 +8,7 @@ from hearthnet.ledger.roster import judging, serving
 from hearthnet.ledger.state import usual
 from hearthnet.ledger.state.draft import Account, Draft
 from hearthnet.ledger.state.survey import Survey
-from hearthnet.ledger.state.transactions import FRESH_MS, Abstain
+from hearthnet.ledger.state.transactions import FRESH_MS, Abstain, OnlyJudge
 
 # Each change of a member's record reaches every gateway.
 ABSTAIN_GAP_MS = 15_000
@@ -116,10 +116,12 @@ def take_on(draft: Draft, model: str) -> None:
 
 
 def abstain(draft: Draft, signer: bytes, body: Abstain) -> None:
-    node = draft.roster.nodes.get(signer)
-    if node is None or node.role is not Role.HOST or not node.member or node.abstains == body.models:
+    node, only_judges = draft.roster.nodes.get(signer), isinstance(body, OnlyJudge)
+    if node is None or node.role is not Role.HOST or (body.models and not node.member):
+        return
+    if (node.abstains, node.only_judges) == (body.models, only_judges):
         return
     earliest = max(draft.accounts[signer].abstained + ABSTAIN_GAP_MS, draft.registers.time - FRESH_MS)
     if earliest <= body.time <= draft.registers.time and draft.roster.models.keys() >= set(body.models):
         draft.amend(signer, abstained=body.time)
-        draft.relist(signer, abstains=body.models)
+        draft.relist(signer, abstains=body.models, only_judges=only_judges)

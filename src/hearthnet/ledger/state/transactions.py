@@ -287,6 +287,10 @@ class Abstain(Record, tag=11):
     models: Annotated[tuple[_Name, ...], Meta(max_length=MAX_MODELS)]
 
 
+class OnlyJudge(Abstain, tag=29):
+    """An abstention that also asks for no queries, until a plain one follows."""
+
+
 class Vouch(Record, tag=12):
     """A juror's count of the answers that young hosts gave in an epoch. Each pair is a number and a count."""
 
@@ -311,6 +315,7 @@ Body = (
     | Dispute
     | Call
     | Abstain
+    | OnlyJudge
     | Vouch
     | Wishes
     | Offer

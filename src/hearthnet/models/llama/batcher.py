@@ -36,7 +36,7 @@ from hearthnet.models.llama.tasks import Callback, Task
 from hearthnet.models.llama.threads import DeepThread
 from hearthnet.models.llama.workshop import Workshop
 from hearthnet.models.prefixes import BLOCK_TOKENS
-from hearthnet.models.settings import cores
+from hearthnet.models.settings import cores, lower_priority
 
 log = logging.getLogger(__name__)
 
@@ -87,11 +87,11 @@ class Batcher:
     ask_for_room: Callable[[Callback], object]
     """It calls back once the cache has given its orders."""
 
-    def __init__(self, depth: float, streams: int, on_gpu: bool) -> None:
+    def __init__(self, depth: float, streams: int, on_gpu: bool, low_priority: bool = False) -> None:
         self.counters = new_counters()
         self.opening = array("I")
         """The template's own first tokens. They are no one's secret, so prompts of any salt share them."""
-        self._most_streams = streams
+        self._most_streams, self._low_priority = streams, low_priority
         self._slow_attention = 1 if on_gpu else SLOW_ATTENTION
         self._orders: deque[Callback] = deque()
         self._seats: dict[Task, _Seat] = {}
@@ -259,6 +259,8 @@ class Batcher:
         self._pool.cut(sequence, tokens)
 
     def _work(self) -> None:
+        if self._low_priority:
+            lower_priority()
         while True:
             self._woken.clear()
             if not self._thread:

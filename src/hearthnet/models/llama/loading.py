@@ -20,7 +20,9 @@ class Loading:
 
     def __init__(self, path: Path, model: Model, settings: EngineSettings) -> None:
         self.planner = Planner(path, model.context, settings)
-        self.batcher = Batcher(self.planner.depth, settings.streams, self.planner.on_gpu)
+        self.batcher = Batcher(
+            self.planner.depth, settings.streams, self.planner.on_gpu, settings.low_priority
+        )
         self.network: Network | None = None
         self._settings = settings
         self._cap = settings.cap

@@ -27,6 +27,7 @@ from hearthnet.models.catalog import BUILT_IN, prepare_engine
 from hearthnet.models.request import Message, Request
 from hearthnet.models.settings import EngineSettings
 from hearthnet.node.client import fetch
+from hearthnet.node.lock import Lock
 
 MODEL, CORES, QUICK = "smollm2-135m", sorted(os.sched_getaffinity(0)), "--quick" in sys.argv
 TOKENS = 16
@@ -101,7 +102,9 @@ def network(folder):
     os.sched_setaffinity(0, CORES[1:])
     options = "--relays", 4, "--hosts", 6, "--model", MODEL, "--config", "host.threads=1"
     with Devnet(folder, *options, patience=600) as net:
-        net.kill(host := net.hosts[0])
+        host = net.hosts[0]
+        psutil.Process(host.pid).kill()
+        wait_for(lambda: not Lock(Path(host.dir)).holder(), 30, "the host to stop")
         create = openai.OpenAI(
             base_url=f"{net.gateway.url}/v1", api_key="-", max_retries=0
         ).chat.completions.create
@@ -118,8 +121,7 @@ def network(folder):
             print("Its threads' niceness:", Counter(os.getpriority(0, each.id) for each in process.threads()))
             with busy(CORES[:1]):
                 until("Beside a program", lambda status: status["at_rest"], 180)
-            until("Quiet for four minutes", lambda _, end=time.monotonic() + 240: time.monotonic() > end, 250)
-            until("Back", lambda status: status["ready"], 180)
+            until("Back", lambda status: status["ready"], 420)
             until("Under its own load", lasts(60), 70)
             done.set()
             users.join()

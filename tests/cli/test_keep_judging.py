@@ -6,9 +6,10 @@ import time
 import openai
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.lab.devnet import wait_for
 from hearthnet.node.client import fetch
 from tests.cli.person import Person
+from tests.devnet import Devnet
 
 pytestmark = pytest.mark.real
 

@@ -52,7 +52,8 @@ class Meter:
 
 def _family() -> list[psutil.Process]:
     """A host tests its models in other processes."""
-    return [own := psutil.Process(), *own.children(recursive=True)]
+    own = psutil.Process()
+    return [own, *own.children(recursive=True)]
 
 
 def _cpu_seconds() -> tuple[float, float, float, float]:

@@ -61,6 +61,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Dispute: court.hear_dispute,
     tx.Call: calls.call,
     tx.Abstain: pools.abstain,
+    tx.OnlyJudge: pools.abstain,
     tx.Vouch: ageing.vouch,
     tx.Wishes: slots.hear,
 }

@@ -100,7 +100,7 @@ class HostService(ListedService):
             self._host.drain()
             if not rest.judges:
                 self._host.leave()  # Before it has announced itself.
-            self._follow(rest)
+            self._rests.follow(rest)
 
     def _judging_engine(self, model: Model) -> Engine | None:
         return self._engines.get(model) if self._hears else None
@@ -166,15 +166,13 @@ class HostService(ListedService):
         used, busy = self._totals.sums["bytes_today"], self._rivals.busy
         return PAUSED if self.folder.paused else reason_to_rest(self._config, time.localtime(), used, busy)
 
-    def _follow(self, rest: Rest | None) -> None:
-        self._rests.follow(rest)
-        self.ALL_WELL = f"Verified. {rest.reason}" if rest and rest.judges else HostService.ALL_WELL
-
     def _look(self) -> None:
         self._count()
-        if (rest := self._reason_to_rest()) != self._rests.reason:
+        rest = self._reason_to_rest()
+        self.ALL_WELL = f"Verified. {rest.reason}" if rest and rest.judges else HostService.ALL_WELL
+        if rest != self._rests.reason:
             self._totals.save()  # Or a host that is killed now would serve on past its limit.
-            self._follow(rest)
+            self._rests.follow(rest)
             self.wait_anew()
             self.report()
 

@@ -74,6 +74,9 @@ class Crowd:
     def sign(self, node, body):
         return tx.encode_transaction(self.genesis.network(), self.keys[node], body)
 
+    def new_key(self, node):
+        return self.random.randbytes(32)
+
     def transactions(self, head, roster):
         for _ in range(int(CHURN_A_BLOCK * len(self.keys) + self.random.random()) * (head.height > 100)):
             if node := roster.nodes.get(self.random.choice(list(self.keys))):
@@ -90,7 +93,7 @@ class Crowd:
             yield from (self.sign(door, tx.Call(head.time, (node.number,))) for door in doors[:2])
         del self.keys[node.id]
         new = self.make(node.role, next(filter(self.keys.get, self.random.sample(self.founders, 40))))
-        yield self.sign(new, tx.Join(head.time, self.random.randbytes(32), self.stated[new]))
+        yield self.sign(new, tx.Join(head.time, self.new_key(new), self.stated[new]))
         self.due[head.height + 5].append((self.admit, new))
 
     def admit(self, head, roster, host):
@@ -102,7 +105,7 @@ class Crowd:
     def renew(self, head, roster, node):
         presence = SimpleNamespace(_ledger=SimpleNamespace(roster=roster), _key_epoch=roster.epoch.number)
         kept = b"" if Presence._key_due(presence, node) and not node.called else node.sealing_key
-        yield self.sign(node.id, tx.Renew(head.time, kept or self.random.randbytes(32)))
+        yield self.sign(node.id, tx.Renew(head.time, kept or self.new_key(node.id)))
 
     def on_block(self, head, roster, changes, turned):
         for change in changes:

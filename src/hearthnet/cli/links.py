@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hearthnet.cli.terminal import note
 from hearthnet.crypto.hashing import digest
+from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record, encode
@@ -34,6 +35,7 @@ from hearthnet.node.joining import (
     read_source,
     unpack_link,
 )
+from hearthnet.node.secrets_file import secrets_in
 from hearthnet.node.sides_file import borrow_sides
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import ask_relays
@@ -52,6 +54,7 @@ class _Link(Record):
     invitation: bytes
     operator: Id | None = None
     """Who runs those relays, since a roster that lacks them can't say. An earlier release's link has none."""
+    secret: Id | None = None
 
 
 class Offer(NamedTuple):
@@ -66,7 +69,7 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
         return None
     _, roster = checkpoints.read(offer.genesis, offer.checkpoint)
     own = [(relay.id, relay.address) for relay in roster.relays() if relay.operator == sender.operator.id]
-    link = _Link(roster.network, dict(own[:_MAX_RELAYS]), offer.invitation, sender.operator.id)
+    link = _Link(roster.network, dict(own[:_MAX_RELAYS]), offer.invitation, sender.operator.id, offer.secret)
     return _PREFIX + pack_link(link) if own else None
 
 
@@ -113,7 +116,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
         _go_without(error, folder)
         names = [name for name in names if name in _sources(folder)]  # The others have yet to give anything.
         file = replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
-    return Offer(file, names)
+    return Offer(replace(file, secret=link.secret) if link else file, names)
 
 
 def take_offer(offer: Offer, folder: Folder) -> None:
@@ -179,10 +182,13 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
 
     That is no owner's choice of a branch, so a relay that has no need of a link gets no checkpoint from it.
     """
-    if used and folder.config.role == "gateway" and exists(folder.genesis_path):
+    new_keys = {SigningKey(link.secret).id} - secrets_in(folder).keys() if link.secret else set()
+    if (used or new_keys) and folder.config.role == "gateway" and exists(folder.genesis_path):
         # The sender's relay would see each start, and its host may read the prompts that follow.
         with contextlib.closing(Visit(folder)) as visitor:
-            if await visitor.follow(_LEASE_BLOCKS, widen=False):
+            leased = await visitor.follow(_LEASE_BLOCKS, widen=False)
+            # A secret that fits shows that its own entries have the link's ledger.
+            if leased and (used or new_keys.intersection(visitor.ledger.roster.gate.keys)):
                 return JoinFile.of(folder.genesis, visitor.checkpoint())
     if not (relays := folder.permitted(link.relays)):
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")

@@ -14,6 +14,7 @@ from hearthnet.cli import options, votes
 from hearthnet.cli.links import short_link
 from hearthnet.ledger.follow.messages import Membership, WantMembership
 from hearthnet.ledger.founders import Founders
+from hearthnet.ledger.gate import GRACE_MS
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
@@ -30,6 +31,7 @@ from hearthnet.node.lock import editing
 from hearthnet.node.losses import losses
 from hearthnet.node.members import ask_membership
 from hearthnet.node.needs import census
+from hearthnet.node.secrets_file import own_nodes, secrets_in
 from hearthnet.node.visit import Visit, visit, visit_as_member
 
 # The longest link, since Linux passes at most 128 KB in one argument, and the longest that any chat carries.
@@ -54,8 +56,9 @@ def register(parser: argparse.ArgumentParser) -> None:
     create = action("create", _create, "make a network from its founders' cards")
     create.add_argument("cards", type=options.path, nargs="+", metavar="CARD")
     create.add_argument("--name", required=True)
+    create.add_argument("--private", action="store_true", help="serve only users with a member's link")
     options.add_network(create)
-    action("share", _share, "make a link or file with which anyone can join, with a recent checkpoint")
+    action("share", _share, "make a link or file with which others can join, with a recent checkpoint")
     invite = action("invite", _invite, "make a relay or host a member")
     invite.add_argument("node", nargs="?", metavar="ID|CARD", help="without it, make a link for one use")
     invite.add_argument("--days", type=float, default=7, metavar="N", help="how long it is good (default: 7)")
@@ -82,7 +85,7 @@ def _create(args: argparse.Namespace) -> None:
         raise SetupError(f"several relays' cards have the address {shared[0]}; each needs its own")
     parameters = options.parameters([("founder_quota", 0), *args.set])
     with reporting(GenesisError):
-        genesis = found(args.name, int(time.time() * 1000), parameters, models, applications)
+        genesis = found(args.name, int(time.time() * 1000), parameters, models, applications, args.private)
     _deliver(JoinFile.of(genesis), args.out)
     founders = Founders(genesis)
     _tell(f"Created {network_name(genesis)}. Each founder should see that name and number on joining.")
@@ -90,6 +93,8 @@ def _create(args: argparse.Namespace) -> None:
         f"The cards have {len(founders.everyone)} operators. Check that this is the number of "
         "people: two operator keys give one person two votes, and two places in a query."
     )
+    if args.private:
+        _tell("It is private. Once it runs, members make links for users with: hearthnet network share")
     _tell(f"A decree or a recovery takes the votes of {founders.threshold} founding operators.")
     if not parameters.founder_quota:
         held, quotas = founding_quotas(genesis), Counter[bytes]()
@@ -103,19 +108,37 @@ def _create(args: argparse.Namespace) -> None:
 
 def _share(args: argparse.Namespace) -> None:
     folder = options.joined(args.dir)[-1]
-    _deliver(visit(folder, _shared_file), args.out, folder)
+    _deliver(file := visit(folder, _shared_file), args.out, folder)
+    if file.secret:
+        _tell("Send that in private. Whoever has it gets answers, until the founders next vote for private.")
 
 
 async def _shared_file(visitor: Visit) -> JoinFile:
     """Also in a halt, which may be waiting for a relay that needs it."""
     try:
-        return await _join_file(visitor)
+        file = await _join_file(visitor)
     except SetupError as error:
         if not visitor.at_halt or visitor.ledger.withheld_by_all:
             raise
         use = "This names its last block, and is of use only to restore a relay, or to start a witness."
         _tell(str(error).splitlines()[0], use)
         return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())
+    return replace(file, secret=await _secret(visitor))
+
+
+async def _secret(visitor: Visit) -> bytes | None:
+    """A private network's, as the owner's own relay or host was told it. A user's link is not passed on."""
+    roster, nodes = visitor.ledger.roster, own_nodes(visitor.folder)
+    if not roster.gate.since:
+        return None
+    if any(exists(node.config_path) and node.lock.holder() for node in nodes):  # It may be about to hear.
+        await visitor.wait(lambda: bool(roster.gate.secret_among(secrets_in(*nodes))), GRACE_MS / 1000)
+    if not (secret := roster.gate.secret_among(secrets_in(*nodes))):
+        raise SetupError(
+            "this network is private, so only a member's relay or host can share a link, once it has been "
+            "online since the last vote for that. If you have one, start it, or give its folder with --dir"
+        )
+    return secret.seed
 
 
 async def _join_file(visitor: Visit) -> JoinFile:
@@ -278,7 +301,7 @@ def _deliver(offer: JoinFile, out: Path | None, sender: Folder | None = None) ->
     if out:
         with editing(out):
             before = _join_file_at(out)
-            write_json(out, offer, secret=Ticket.read(offer.invitation) is not None)
+            write_json(out, offer, secret=bool(offer.secret or Ticket.read(offer.invitation)))
         other = before and before.network != offer.network and network_name(before.genesis)
         _tell(f"Wrote {out}, in place of the file of {other}." if other else f"Wrote {out}.")
     elif sender and (link := short_link(offer, sender)):

@@ -16,6 +16,7 @@ from hearthnet.cli.departures import harm_without
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
 from hearthnet.ledger.follow.messages import WantMembership
+from hearthnet.ledger.gate import GRACE_MS
 from hearthnet.ledger.records import Model, Standing
 from hearthnet.ledger.refusals import least_present
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
@@ -29,6 +30,7 @@ from hearthnet.ledger.state.transactions import (
     Expel,
     GrantQuota,
     Order,
+    Privacy,
     Restrict,
     RetireModel,
     Retract,
@@ -37,10 +39,12 @@ from hearthnet.ledger.state.transactions import (
 )
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
+from hearthnet.node.condition import moment
 from hearthnet.node.errors import SetupError
 from hearthnet.node.listed import is_barred
 from hearthnet.node.members import ask_membership
 from hearthnet.node.visit import Visit, visit
+from hearthnet.overlay.keyring import NO_SECRET_YET
 
 _MAX_GRANT = 1 << 20
 _EXPELLED = "that operator is expelled, or its hosts are dropped, already"
@@ -79,6 +83,8 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     setting.add_argument("setting", metavar="KEY=VALUE", help=f"one of {', '.join(overrides.BOUNDS)}")
     action("restrict", "take only invited hosts", lambda args: Restrict(True))
     action("unrestrict", "take uninvited hosts again", lambda args: Restrict(False))
+    action("private", "serve only users whose link a member shares after this vote", lambda args: _private)
+    action("public", "serve users with any link again", lambda args: Privacy(False))
     expel = action("expel", "take an operator's hosts, relays, vote and quota for good", _expel)
     expel.add_argument(
         "party", metavar="ID|CARD", help="the operator or any of its nodes; a short id will do"
@@ -138,6 +144,16 @@ def _set(args: argparse.Namespace) -> Order:
     if fault := overrides.fault(name, value):
         raise SetupError(fault)
     return SetParameter(name, value)
+
+
+def _private(roster: Roster) -> Order:
+    if since := roster.gate.since:
+        print(
+            f"The network has been private since {moment(since / 1000)}. This is a new vote, to shut out the "
+            "links shared since then. If you meant to join that one, run: hearthnet network withdraw-votes",
+            file=sys.stderr,
+        )
+    return Privacy(True, since)
 
 
 def _shrink(args: argparse.Namespace) -> Order:
@@ -264,9 +280,19 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
     if not counted or {signed, counted[0].order} & carried:
         if isinstance(order, AddModel):
             await asyncio.sleep(NAMING_BLOCKS * roster.parameters.block_seconds)
+        if isinstance(order, Privacy):
+            return await _after_privacy(order, visitor)
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
+
+
+async def _after_privacy(order: Privacy, visitor: Visit) -> str:
+    if not order.private:
+        return "That carried, and is in effect. To take uninvited hosts too, vote for unrestrict."
+    made = await visitor.wait(lambda: bool(visitor.ledger.roster.gate.keys), GRACE_MS / 1000)
+    then = "Members make new ones with: hearthnet network share" if made else f"{NO_SECRET_YET} Start one."
+    return f"That carried. Within a minute, no earlier link gets answers.\n{then}"
 
 
 def _need_of_holders(roster: Roster, model: str) -> str:

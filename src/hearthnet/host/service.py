@@ -34,6 +34,7 @@ from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
+from hearthnet.node.secrets_file import attach_secrets
 from hearthnet.node.service import wait_until
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.wire.shares import THRESHOLD
@@ -90,6 +91,7 @@ class HostService(ListedService):
         self._host = build(
             runtime, folder.genesis, store, folder.key, application, loader.own, self._judging_engine
         )
+        attach_secrets(folder, self._host.client.keyring)
         self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
         Abstention(self._host.duty, folder.key, self._abstentions, self._only_judges)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import Listing, Widened, carried_into
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Aye, Exemption, Founders
+from hearthnet.ledger.gate import PUBLIC, Gate
 from hearthnet.ledger.overrides import Override, added
 from hearthnet.ledger.records import (
     UNSEATED_REPUTATION,
@@ -180,6 +181,7 @@ Change = (
     | ModelRetired
     | Counted
     | Restricted
+    | Gate
     | Called
     | Averaged
     | Presumed
@@ -219,6 +221,7 @@ class RosterImage(Record):
     overrides: tuple[Override, ...] = ()
     colluding_relays: int | None = None
     highest: int = 0
+    gate: Gate = PUBLIC
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -252,7 +255,7 @@ class Roster:
         self.verdict_count = image.verdict_count
         self.verdict_chain = image.verdict_chain
         self.turnouts = image.turnouts
-        self.invited_only = image.invited_only
+        self.invited_only, self.gate = image.invited_only, image.gate
         self.usual, self.usual_relays = image.usual, image.usual_relays
         """How many jurors are usually present, and relays listed. Zero until the first block."""
         self.colluding_relays = image.colluding_relays
@@ -326,6 +329,7 @@ class Roster:
             self.overrides,
             self.colluding_relays,
             self.highest,
+            self.gate,
         )
 
     def sorted_tags(self) -> Sequence[bytes]:
@@ -434,6 +438,8 @@ class Roster:
                     self.overrides = added(self.overrides, change)
                 case Restricted(invited_only):
                     self.invited_only = invited_only
+                case Gate():
+                    self.gate = change
                 case Voted(voter, ayes):
                     self.ayes = self.ayes | {voter: ayes}
                 case Carried(order):

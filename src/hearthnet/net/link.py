@@ -57,6 +57,8 @@ class SecureLink:
         self.address = ""
         self.trouble = ""
         self.heard = False
+        self.binding = b""
+        """Once it is open: a digest of the handshake, which both ends have, and no other link."""
         self.unread = b""
         """What has arrived, and waits for its turn to be handled."""
         self._runtime = runtime
@@ -239,10 +241,10 @@ class SecureLink:
             self._write_record(handshake.write())
         sending, receiving = handshake.split()
         self._encrypt, self._decrypt = sending.encrypt, receiving.decrypt
-        self._hello = digest(b"link hello", handshake.hash)
+        self.binding = digest(b"link hello", handshake.hash)
         self._handshake = None
         if handshake.dialler:
-            self._write(self._key.id + self._key.sign(self._hello) if self._key else b"")
+            self._write(self._key.id + self._key.sign(self.binding) if self._key else b"")
             self._opened()
         else:
             self._on_record = self._on_hello
@@ -251,7 +253,7 @@ class SecureLink:
     def _on_hello(self, record: bytes) -> None:
         if hello := self._read(record):
             peer, signature = hello[: signing.ID_BYTES], hello[signing.ID_BYTES :]
-            if not signing.verify(peer, self._hello, signature):
+            if not signing.verify(peer, self.binding, signature):
                 raise PeerError("the hello is not signed by the id that it names")
             self.peer = peer
         self._opened()

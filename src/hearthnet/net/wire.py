@@ -15,6 +15,8 @@ REACH = 3
 CALLED = 4
 ADDRESSES = 5
 PROBE = 6
+# A private network's, from one member to another.
+SECRET = 9
 
 Id = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Digest = Id

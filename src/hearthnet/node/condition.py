@@ -31,7 +31,9 @@ from hearthnet.net.link import HUNG_UP, OTHER_VERSION
 from hearthnet.node.config import HostConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.needs import lack_of_relays
+from hearthnet.node.secrets_file import usable_secrets
 from hearthnet.overlay.client.checkup import OTHERS_ANSWER
+from hearthnet.overlay.keyring import ASK_FOR_LINK, NO_SECRET_YET, SHUT_OUT
 
 # How long without a link counts as cut off. A lost one is dialled again within three seconds.
 CUT_OFF_SECONDS = 5.0
@@ -60,6 +62,7 @@ class Cause(StrEnum):
     CATCHING_UP = auto()
     UNREACHABLE = auto()
     UNINVITED = auto()
+    SHUT_OUT = auto()
     WRONG_MODEL = auto()
     SUSPENDED = auto()
     CLOSED = auto()
@@ -128,7 +131,7 @@ def assess(
         if role != "gateway":
             found += _other_operator(folder, node if leased else None)
         if leased:
-            found += _place(folder, roster, verdict)
+            found += (*_place(folder, roster, verdict), *_gate(folder, ledger))
         if any(each.cause in _OFF_DUTY for each in found):
             found = [each for each in found if each.cause is not Cause.UNINVITED]  # It asks for no place.
             # Its absence may be why queries are refused.
@@ -279,6 +282,16 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             "change, when its last answers can't be judged any more."
         )
         yield Problem(Cause.WRONG_MODEL, f"Still listed for {node.model}.", remedy)
+
+
+def _gate(folder: Folder, ledger: Ledger) -> Iterator[Problem]:
+    gate, lease = ledger.roster.gate, ledger.roster.parameters.lease_seconds
+    if not (gate.since and folder.config.role == "gateway"):
+        return
+    if gate.shuts_out(usable_secrets(folder), ledger.time, lease):
+        rejoin = command(folder, "gateway", "--join", "LINK")
+        words = (SHUT_OUT, ASK_FOR_LINK, rejoin) if gate.keys else (NO_SECRET_YET, "", "")
+        yield Problem(Cause.SHUT_OUT, *words)
 
 
 def _invite(folder: Folder) -> str:

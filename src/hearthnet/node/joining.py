@@ -1,6 +1,7 @@
 """A join file or link, with which a node comes into a network.
 
-It is not secret. It is trusted as its sender is, because it decides which ledger a node follows.
+It is trusted as its sender is, because it decides which ledger a node follows. In a private network, a
+user's is secret too.
 """
 
 import base64
@@ -23,9 +24,11 @@ from hearthnet.ledger.state.transactions import Invite, Offer, well_formed
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, named_proxies, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError
+from hearthnet.net.wire import Id
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import MAX_FILE_BYTES, exists, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
+from hearthnet.node.secrets_file import save_secret
 from hearthnet.node.state import has_bypassed, newest_block, note_founding, recovered_at
 
 T = TypeVar("T")
@@ -46,6 +49,8 @@ class JoinFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     checkpoint: bytes = b""
     """A recent head and roster, since the founders' addresses may be gone."""
     invitation: bytes = b""
+    secret: Id | None = None
+    """A private network's."""
 
     @classmethod
     def of(cls, genesis: Genesis, checkpoint: bytes = b"") -> "JoinFile":
@@ -157,6 +162,8 @@ def check_join_file(folder: Folder, offer: JoinFile) -> None:
 
 def join(folder: Folder, offer: JoinFile, role: str) -> None:
     """Keep what a checked join file brings."""
+    if offer.secret and role == "gateway":
+        save_secret(folder, offer.secret)
     if offer.invitation and role != "gateway":
         _check_invitation(folder, offer.invitation)
         folder.write_invitation(offer.invitation)

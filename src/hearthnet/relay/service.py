@@ -11,6 +11,7 @@ from hearthnet.node.config import RelayConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.process import bind_error
+from hearthnet.node.secrets_file import attach_secrets
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.relay.core import Relay
@@ -43,6 +44,7 @@ class RelayService(ListedService):
                 raise bind_error(config.bind, "listen", error) from error
         if config.upload_mbit:
             self._relay.throttle.cap = config.upload_mbit * 1e6 / 8
+        attach_secrets(folder, self._relay.keyring)
         self._ledger = cast(LedgerProcess, self._relay.ledger)
         super().__init__(folder, self._relay, self._relay.keys.holds, self._relay.presence)
         self.sockets, sockets.adopt = sockets, self._ledger.adopt

@@ -22,6 +22,7 @@ from hearthnet.ledger.state import (
     committee,
     court,
     epochs,
+    gates,
     invitations,
     long_halts,
     membership,
@@ -64,6 +65,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.OnlyJudge: pools.abstain,
     tx.Vouch: ageing.vouch,
     tx.Wishes: slots.hear,
+    tx.AddKey: gates.add_key,
 }
 
 

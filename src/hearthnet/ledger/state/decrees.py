@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger import overrides
 from hearthnet.ledger.founders import Exemption
+from hearthnet.ledger.gate import PUBLIC
 from hearthnet.ledger.records import Model, Node, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
-from hearthnet.ledger.state import committee, court, membership, moves, pools, slots, trees, usual
+from hearthnet.ledger.state import committee, court, gates, membership, moves, pools, slots, trees, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import (
     MAX_MODELS,
@@ -23,6 +24,7 @@ from hearthnet.ledger.state.transactions import (
     Expel,
     GrantQuota,
     Order,
+    Privacy,
     Reserve,
     Restrict,
     RetireModel,
@@ -77,6 +79,8 @@ def words(order: Order) -> str:
             return "shrink" + f" --hosts {hosts}" * bool(hosts) + f" --relays {relays}" * bool(relays)
         case Restrict(invited_only):
             return "restrict" if invited_only else "unrestrict"
+        case Privacy(private):
+            return "private" if private else "public"
         case Expel(operator):
             return f"expel {operator.hex()}"
         case AddFounder(operator):
@@ -118,6 +122,12 @@ def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | Non
                 )
         case Restrict(invited_only) if invited_only == roster.invited_only:
             return "that is so already"
+        case Restrict(False) if roster.gate.since:
+            return "a private network takes only invited hosts; first vote for: hearthnet network public"
+        case Privacy(False) if not roster.gate.since:
+            return "that is so already"
+        case Privacy(True, replaces) if replaces != roster.gate.since:
+            return "the network has just been made private, or public; see whether you still want this vote"
         case Expel(operator) if all(relay.operator == operator for relay in roster.relays()):
             return "that operator runs every relay; invite another first"
         case Expel(operator) if founders.active == {operator}:
@@ -169,6 +179,11 @@ def enact(draft: Draft, order: Order) -> None:
             draft.emit(Restricted(invited_only))
             if invited_only:
                 membership.withdraw(draft, [n for n, _ in draft.hosts() if n.sealing_key and not n.member])
+        case Privacy(True):
+            gates.shut(draft)
+            enact(draft, Restrict(True))
+        case Privacy(False):
+            draft.emit(PUBLIC)
         case Expel(operator):
             _expel(draft, operator)
         case AddFounder(operator):

@@ -8,8 +8,9 @@ from cachetools import LRUCache, cached
 from msgspec.structs import asdict, replace
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.gate import FOUNDED_PRIVATE, Gate
 from hearthnet.ledger.records import Epoch, Founder, Genesis, Model, Parameters, Role, Standing
-from hearthnet.ledger.roster import Roster, RosterImage
+from hearthnet.ledger.roster import Restricted, Roster, RosterImage
 from hearthnet.ledger.state import decrees, epochs, membership
 from hearthnet.ledger.state.draft import ONE, Draft, Index, Registers, Tables
 from hearthnet.ledger.state.survey import Survey
@@ -37,6 +38,7 @@ def found(
     parameters: Parameters,
     models: Iterable[Model],
     applications: Mapping[bytes, Application],
+    private: bool = False,
 ) -> Genesis:
     """A checked genesis from founders' ids and applications, which hold only public keys.
 
@@ -56,7 +58,7 @@ def found(
     ordered = tuple(sorted(models, key=lambda model: model.name))
     genesis = Genesis(name=name, time=time, parameters=parameters, models=ordered, founders=tuple(founders))
     check_genesis(genesis)
-    return genesis
+    return replace(genesis, version=FOUNDED_PRIVATE) if private else genesis
 
 
 _STATED = [field for field in Founder.__struct_fields__ if field != "id"]
@@ -121,6 +123,9 @@ def first_state(genesis: Genesis) -> tuple[RosterImage, Tables, Registers]:
     roster = Roster(genesis, RosterImage((), genesis.models, (before,), 0, b""))
     tables = Tables({}, {}, {}, {}, {})
     draft = Draft(roster, tables, Registers(genesis.time, 1, (), 0, (), ()), genesis.time, Index())
+    if genesis.version == FOUNDED_PRIVATE:
+        draft.emit(Restricted(True))
+        draft.emit(Gate(genesis.time, earlier=()))
     quotas = founding_quotas(genesis)
     for founder in sorted(genesis.founders, key=lambda each: each.role):
         node = membership.enrol(draft, founder.id, founder)

@@ -155,6 +155,12 @@ class Restrict(Record, tag=5):
     invited_only: bool
 
 
+class Privacy(Record, tag=20):
+    private: bool
+    replaces: Count = 0
+    """The `since` of the gate that it is to replace, so that a vote which comes too late begins no other."""
+
+
 class Expel(Record, tag=6):
     party: Id
     """An operator, or any of its nodes."""
@@ -199,6 +205,7 @@ Order = (
     | GrantQuota
     | Shrink
     | Restrict
+    | Privacy
     | Expel
     | AddFounder
     | Exempt
@@ -305,6 +312,14 @@ class Wishes(Record, tag=21):
     wishes: Annotated[tuple[Wish, ...], Meta(max_length=SLOT_BURST)]
 
 
+class AddKey(Record, tag=30):
+    """A founder's node has made a secret for the gate. Of all that do so at once, the first gets `place`."""
+
+    since: Count
+    place: Count
+    key: Id
+
+
 Body = (
     Join
     | Renew
@@ -322,6 +337,7 @@ Body = (
     | Redeem
     | Revoke
     | Retract
+    | AddKey
 )
 
 

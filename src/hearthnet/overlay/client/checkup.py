@@ -116,6 +116,8 @@ class Checkup:
 
     def unheard(self, host: Node, congested: bool) -> None:
         """A request has left for `host`, and nothing came back from it."""
+        if self._board.keyring.shut_out:
+            return
         self._board.entries.unheard.add(host.operator)
         now = self._runtime.now()
         self._unheard_since = min(self._unheard_since, now)
@@ -245,7 +247,7 @@ class Checkup:
         self._carried.clear()
         roster, by_operator = board.ledger.roster, {}
         # Without a lease or a jury, whoever still answers may all collude.
-        if board.ledger.leased() and not closure(roster):
+        if board.ledger.leased() and not (closure(roster) or board.keyring.shut_out):
             members = [host for host in roster.hosts() if host.member and serving(host)]
             by_operator = {host.operator: host for host in shuffled(random(32), members)}
         hosts = list(islice(by_operator.values(), TESTED_HOSTS))

@@ -1,0 +1,96 @@
+"""How the members of a private network come by its secret.
+
+A founder's node makes it once the vote has carried. Each node that has it tells it on its links to members,
+so it spreads from relay to relay and between hosts and their doors, and reaches whoever returns later.
+
+Invariants:
+- No one can ask for it. It goes only to a peer that has proved its id, and is a member on the same roster
+  that has the secret's key.
+- No one's word is taken. A secret counts only if that roster has its key.
+"""
+
+from collections.abc import Callable, Iterable
+from math import inf
+
+from hearthnet.crypto.hashing import u64
+from hearthnet.crypto.signing import ID_BYTES, SigningKey
+from hearthnet.ledger.gate import PUBLIC
+from hearthnet.ledger.state.gates import may_hold, may_make
+from hearthnet.ledger.state.transactions import AddKey, encode_transaction
+from hearthnet.ledger.view import Ledger
+from hearthnet.net.runtime import Link, PeerError, Runtime
+from hearthnet.net.wire import SECRET
+from hearthnet.overlay.keyring import Keyring
+
+# How long a founder's node waits for the secret of another's key, before it adds its own. A few blocks.
+PATIENCE_SECONDS = 10.0
+
+
+class Custody:
+    def __init__(
+        self,
+        runtime: Runtime,
+        ledger: Ledger,
+        key: SigningKey,
+        keyring: Keyring,
+        links: Callable[[], Iterable[Link]],
+    ) -> None:
+        """`links` gives those that are open, and whose peers have proved their ids."""
+        self._runtime = runtime
+        self._ledger = ledger
+        self._key = key
+        self._keyring = keyring
+        self._links = links
+        self._told: dict[Link, bytes] = {}
+        self._heard: dict[Link, SigningKey] = {}
+        """Each link's last word, since our roster may be behind its sender's."""
+        self._awaited, self._due = PUBLIC, inf
+        ledger.watch(lambda changes: self._review())
+
+    def on_message(self, link: Link, message: bytes) -> None:
+        if len(message) != 1 + ID_BYTES:
+            raise PeerError("a secret of the wrong length")
+        secret = self._heard[link] = SigningKey(message[1:])
+        if self._keyring.take(secret):
+            self._tell()
+        elif secret.id not in self._ledger.roster.gate.keys and may_hold(self._ledger.roster, link.peer):
+            self._ledger.hurry()
+
+    def on_link_lost(self, link: Link) -> None:
+        self._told.pop(link, None)
+        self._heard.pop(link, None)
+
+    def _review(self) -> None:
+        roster = self._ledger.roster
+        if not roster.gate.since:
+            return
+        # It follows from the node's key, so a crash can't lose it, and from the vote's time, so a vote that
+        # is cast again after a recovery gets another.
+        own = SigningKey(self._key.derive(b"gate" + roster.network + u64(roster.gate.since)))
+        for secret in (own, *self._heard.values()):
+            self._keyring.take(secret)
+        self._tell()
+        if self._keyring.secret or not (self._ledger.leased() and may_make(roster, self._key.id)):
+            self._awaited = PUBLIC
+        else:
+            self._offer(own.id)
+
+    def _tell(self) -> None:
+        secret, roster = self._keyring.secret, self._ledger.roster
+        for link in self._links() if secret else ():
+            # Guard: test_no_stranger_and_no_expelled_member_is_told_the_secret
+            # Without it: if secret and self._told.get(link) != secret.id:
+            if secret and self._told.get(link) != secret.id and may_hold(roster, link.peer):
+                self._told[link] = secret.id
+                link.send(bytes([SECRET]) + secret.seed)
+
+    def _offer(self, key: bytes) -> None:
+        """The first key is offered at once, and the ledger takes one founder's."""
+        roster, now = self._ledger.roster, self._runtime.now()
+        if roster.gate != self._awaited:
+            self._awaited, self._due = roster.gate, now + PATIENCE_SECONDS * bool(roster.gate.keys)
+        if now >= self._due:
+            self._due = now + PATIENCE_SECONDS
+            body = AddKey(roster.gate.since, len(roster.gate.keys), key)
+            self._ledger.submit(encode_transaction(roster.network, self._key, body))
+        self._ledger.hurry()

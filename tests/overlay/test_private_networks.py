@@ -1,0 +1,336 @@
+"""Private networks, on whole nodes in the simulated world."""
+
+import pytest
+
+from hearthnet.audit.messages import PING
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.gateway import refusals
+from hearthnet.gateway.outcome import Options
+from hearthnet.lab.network import Network
+from hearthnet.ledger.follow import rest
+from hearthnet.ledger.state.founding import found
+from hearthnet.ledger.state.transactions import AddKey, Decree, Expel, Privacy, Restrict, encode_transaction
+from hearthnet.net.link import SecureLink
+from hearthnet.net.wire import SECRET, encode
+from hearthnet.overlay.client.core import Unanswered
+from hearthnet.overlay.custody import Custody
+from hearthnet.overlay.keyring import Keyring, proof
+from hearthnet.overlay.wire import cells
+from tests.gateway.rig import cheat, completed, convict, failed, request, tool_request, town, under_way
+
+MINUTE = 60
+
+
+def ledger_of(network):
+    return [*network.relays.values()][-1].ledger
+
+
+def carry(network, order, done):
+    ledger = ledger_of(network)
+    for key in (network.keys[founder.id] for founder in network.genesis.founders):
+        ledger.submit(encode_transaction(ledger.roster.network, key, Decree(ledger.time, order)))
+    return network.world.run_until(lambda: done(ledger.roster), 15)
+
+
+def make_private(network):
+    since = ledger_of(network).roster.gate.since
+    assert carry(network, Privacy(True, since), lambda roster: roster.gate.since != since)
+
+
+def keyring_of(node):
+    return node.client.keyring if hasattr(node, "client") else node.keyring
+
+
+def members(network):
+    return [*network.relays.values(), *network.hosts.values()]
+
+
+def share(network, gateway=None):
+    """Give a gateway the secret, as a member's link does."""
+    sharer = [*network.relays.values()][-1].keyring
+    assert network.world.run_until(lambda: sharer.secret, 30)
+    secret = sharer.secret
+    keyring_of(gateway or network.gateway).keep_in(lambda: {secret.id: secret}, print)
+    return secret
+
+
+def private_town(**options):
+    network = town(**options)
+    make_private(network)
+    secret = share(network)
+    network.world.run(MINUTE)
+    return network, secret
+
+
+def ignore_the_gate(monkeypatch, gateway):
+    """As a stranger's own program would."""
+    honest, keyring = Keyring.shut_out.fget, gateway.client.keyring
+    monkeypatch.setattr(Keyring, "shut_out", property(lambda self: self is not keyring and honest(self)))
+
+
+def record_sends(monkeypatch):
+    sent, send = [], SecureLink.send
+    monkeypatch.setattr(SecureLink, "send", lambda *given: (sent.append(given), send(*given)))
+    return sent
+
+
+def entered(network):
+    return sum(relay.counters()["entry_shares_total"] for relay in network.relays.values())
+
+
+class Caller:
+    """A link to a relay, with all that comes back on it."""
+
+    def __init__(self, network, relay, key=None):
+        self.heard, self.closed = [], False
+        machine = network.world.machine(f"10.9.0.{len(network.world.machines)}")
+        self.link = machine.dial(relay.address, relay.key.id, key, self)
+        network.world.run(1)
+
+    def on_open(self, link):
+        pass
+
+    def on_message(self, link, message):
+        self.heard.append(message)
+
+    def on_close(self, link):
+        self.closed = True
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_each_vote_shuts_out_earlier_links_within_a_minute_and_a_new_one_lets_the_same_gateway_in(seed):
+    network = town(seed)
+    for turn in range(2):
+        completed(network, network.ask(request(seed=turn)))
+        make_private(network)
+        assert network.world.run_until(lambda: not network.gateway.ready, MINUTE / 2)
+        refusal = failed(network, reading := network.ask(request()))
+        assert refusal is refusals.SHUT_OUT and "new link" in refusal.message
+        assert reading.ended - reading.asked < 1
+        share(network)
+        network.world.run(MINUTE)
+    completed(network, network.ask(tool_request()))
+    assert ledger_of(network).roster.invited_only
+
+
+def test_a_public_vote_lets_everyone_in_and_only_then_can_uninvited_hosts_be_taken():
+    network = town()
+    make_private(network)
+    assert not carry(network, Restrict(False), lambda roster: not roster.invited_only)
+    network.world.run(MINUTE)
+    assert carry(network, Privacy(False), lambda roster: not roster.gate.since)
+    assert network.world.run_until(lambda: network.gateway.ready, 15)
+    completed(network, network.ask(request()))
+    assert carry(network, Restrict(False), lambda roster: not roster.invited_only)
+
+
+def test_votes_that_come_just_too_late_begin_no_second_vote():
+    network, _ = private_town()
+    assert not any(ledger_of(network).roster.ayes.values())
+
+
+def test_a_network_that_is_founded_private_never_serves_a_gateway_without_a_link():
+    network = Network(1, 6, 8, profile="mid")
+    old = network.genesis
+    network.genesis = found(old.name, old.time, old.parameters, old.models, network.applications, True)
+    for node in network.machines:
+        network.restart(node)
+    network.world.run(15)
+    assert failed(network, network.ask(request())) is refusals.SHUT_OUT
+    assert ledger_of(network).roster.invited_only and not entered(network)
+    share(network)
+    completed(network, network.ask(request()))
+
+
+def test_entries_refuse_a_gateway_that_ignores_the_gate(monkeypatch):
+    network, secret = private_town()
+    completed(network, network.ask(request()))
+    ignore_the_gate(monkeypatch, network.gateway)
+    monkeypatch.setattr(Keyring, "to_show", secret)
+    make_private(network)
+    network.world.run(MINUTE - 10)
+    failed(network, network.ask(request()))
+    assert sum(host.queries for host in network.hosts.values()) == 1
+
+
+def test_entries_end_the_streams_of_a_gateway_that_ignores_the_gate(monkeypatch):
+    network, _ = private_town()
+    ignore_the_gate(monkeypatch, network.gateway)
+    reading, host = under_way(network, request(max_tokens=8000))
+    make_private(network)
+    voted = network.world.time
+    failed(network, reading)
+    assert 30 < reading.pieces[-1][0] - voted < MINUTE
+    assert network.world.run_until(lambda: not host.streams, 30)
+
+
+def test_a_shut_out_gateway_ends_its_queries_plainly_and_dials_no_further_relay(monkeypatch):
+    network, _ = private_town(relays=14, hosts=20)
+    machine, dialled = network.machines[next(iter(network.gateways))], set()
+    asked = [request(f"Story {n}.", max_tokens=8000) for n in range(40)] + [tool_request(max_tokens=8000)]
+    readings = [network.ask(each) for each in asked]
+    network.world.run(10)
+    entries, dial = network.gateway.client.entries, machine.dial
+    linked, kept = set(entries.relay_links.open), list(entries.kept)
+    network.gateway.client.runtime.dial = lambda *given: (dialled.add(given[1]), dial(*given))[1]
+    make_private(network)
+    for _ in range(6):
+        network.world.run(30)
+        readings.append(network.ask(request()))
+    network.finish(*readings)
+    assert {each.endings[0] for each in (*readings[:40], *readings[41:])} == {refusals.SHUT_OUT}
+    assert not dialled and set(entries.relay_links.open) == linked and entries.kept == kept
+    assert not any(map(network.gateway.client.health.score, network.relays))
+
+
+def test_a_members_gateway_and_its_audits_go_on_through_a_vote_without_a_failure():
+    network, _ = private_town()
+    own = next(iter(network.hosts.values())).client.keyring
+    network.gateway.client.keyring.keep_in(lambda: {own.secret.id: own.secret} if own.secret else {}, print)
+    readings = [network.ask(request(max_tokens=3000))]
+    make_private(network)
+    for turn in range(40):
+        readings.append(network.ask(request(seed=turn, max_tokens=20), Options(audit_always=True)))
+        network.world.run(2)
+    for reading in readings:
+        completed(network, reading)
+    assert len(completed(network, readings[0]).hosts) == 1
+
+
+def test_jurors_still_convict_a_cheat_which_is_then_told_no_later_secret():
+    network, _ = private_town(builds=[cheat("swap")])
+    convicted = next(iter(network.hosts.values()))
+    convict(network, convicted.key.id)
+    make_private(network)
+    network.world.run(MINUTE)
+    assert [node for node in members(network) if not keyring_of(node).secret] == [convicted]
+
+
+def test_members_that_were_off_during_the_vote_ask_others_again_without_a_link():
+    network, _ = private_town(relays=7, epoch_seconds=30)
+    away = [next(iter(network.relays)), next(iter(network.hosts))]
+    for node in away:
+        network.machines[node].crash()
+    make_private(network)
+    network.world.run(6 * MINUTE)
+    assert not any(node in ledger_of(network).roster.nodes for node in away)
+    for node in away:
+        network.restart(node)
+    network.world.run(MINUTE)
+    assert {keyring_of(node).secret.id for node in members(network)} == {*ledger_of(network).roster.gate.keys}
+    assert len(ledger_of(network).roster.gate.keys) == 1
+    client, replies = network.hosts[away[1]].client, []
+    other = client.ledger.roster.nodes[[*network.hosts][-1]]
+    client.ask(other, PING, 5, replies.append, client.exposure())
+    assert network.world.run_until(lambda: replies, 10) and isinstance(replies[0], bytes)
+
+
+def test_no_stranger_and_no_expelled_member_is_told_the_secret(monkeypatch):
+    network = town()
+    uninvited = network.hosts[network.join()]
+    assert network.world.run_until(lambda: uninvited.ready, 120)
+    expelled = [next(iter(network.relays.values())), next(iter(network.hosts.values()))]
+    for node in expelled:
+        operator = ledger_of(network).roster.nodes[node.key.id].operator
+        assert carry(network, Expel(operator), lambda roster, it=operator: roster.is_expelled(it))
+    sent = record_sends(monkeypatch)
+    make_private(network)
+    relay = [*network.relays.values()][-1]
+    keys = [None, SigningKey(bytes(32)), *(node.key for node in (uninvited, *expelled))]
+    for key in keys:
+        Caller(network, relay, key).link.send(bytes([SECRET]) + bytes(32))
+    network.world.run(MINUTE)
+    secret, outsiders = relay.keyring.secret, {key and key.id for key in keys}
+    told = {link.peer for link, message in sent if secret.seed in message}
+    assert told == {node.key.id for node in members(network)} - outsiders
+    assert secret.seed not in encode(ledger_of(network).roster.image())
+    assert not any(
+        secret.seed in data for it in network.machines.values() for data in it.store.synced.values()
+    )
+
+
+def test_all_show_one_key_on_anonymous_links_and_a_proof_is_of_no_use_on_another_link(monkeypatch):
+    network, secret = private_town(gateways=2)
+    sent = record_sends(monkeypatch)
+    for gateway in network.gateways.values():
+        share(network, gateway)
+        completed(network, network.ask(request(), gateway=gateway))
+    shown = [(link, message) for link, message in sent if message.startswith(cells.PROOF)]
+    assert len(shown) >= 4 and {cells.split(message)[2][:32] for _, message in shown} == {secret.id}
+    assert not any(link._key for link, _ in shown)
+    for relay in network.relays.values():
+        (thief := Caller(network, relay)).link.send(shown[0][1])
+        (user := Caller(network, relay)).link.send(proof(secret, user.link))
+        network.world.run(1)
+        assert thief.closed and not user.closed
+
+
+@pytest.mark.parametrize("kind", [cells.OPEN, cells.PASS, cells.EXTEND])
+def test_a_stranger_gets_no_share_carried_whatever_it_poses_as(kind):
+    network, _ = private_town()
+    relay, before = [*network.relays.values()][-1], entered(network)
+    for key in None, SigningKey(bytes(32)):
+        (caller := Caller(network, relay, key)).link.send(proof(SigningKey(bytes(32)), caller.link))
+        caller.link.send(kind + bytes(8) + b"\0" + next(iter(network.relays)) + bytes(200))
+        network.world.run(1)
+        assert [message[:2] for message in caller.heard] == [cells.FAIL]
+    assert entered(network) == before
+
+
+def test_a_founder_that_withholds_its_secret_closes_the_network_for_no_one(monkeypatch):
+    network = town()
+    offer = Custody._offer
+    monkeypatch.setattr(Custody, "_offer", lambda *given: None)
+    make_private(network)
+    ledger, liar = ledger_of(network), next(iter(network.hosts.values())).key
+    for place in range(2):
+        body = AddKey(ledger.roster.gate.since, place, SigningKey(bytes([place]) * 32).id)
+        ledger.submit(encode_transaction(ledger.roster.network, liar, body))
+        network.world.run(5)
+    assert len(ledger.roster.gate.keys) == 1
+    monkeypatch.setattr(Custody, "_offer", offer)
+    secret = share(network)
+    network.world.run(MINUTE)
+    assert ledger.roster.gate.keys[1:] == (secret.id,)
+    assert {keyring_of(node).secret.id for node in members(network)} == {secret.id}
+    completed(network, network.ask(request()))
+
+
+def test_a_resting_founders_host_adds_no_key_that_would_mark_its_owner():
+    network = town()
+    host = next(iter(network.hosts.values()))
+    host.rest(True)
+    make_private(network)
+    network.world.run(MINUTE)
+    host.rest(False)
+    network.world.run(MINUTE)
+    assert ledger_of(network).roster.gate.keys == (host.client.keyring.secret.id,)
+
+
+def test_links_outlast_a_power_cut_in_which_every_member_forgets_the_secret():
+    network, secret = private_town()
+    for node in (*network.relays, *network.hosts):
+        network.restart(node)
+    network.world.run(2 * MINUTE)
+    assert {keyring_of(node).secret.id for node in members(network)} == {secret.id}
+    completed(network, network.ask(tool_request()))
+
+
+def test_a_resting_gateway_learns_that_it_is_shut_out(monkeypatch):
+    monkeypatch.setattr(rest, "UNUSED_SECONDS", MINUTE)
+    network = town(relays=4, hosts=6)
+    assert network.world.run_until(lambda: network.gateway.ledger.rest.resting, 2 * MINUTE)
+    make_private(network)
+    assert network.world.run_until(lambda: network.gateway.unready() is refusals.SHUT_OUT, MINUTE)
+
+
+def test_a_shut_out_client_sends_nothing(monkeypatch):
+    network = town()
+    make_private(network)
+    network.world.run(MINUTE)
+    sent, replies, client = record_sends(monkeypatch), [], network.gateway.client
+    for host in filter(client.entries.may_read, client.ledger.roster.hosts()):
+        client.ask(host, PING, 5, replies.append, client.exposure())
+    network.world.run(MINUTE)
+    assert set(replies) == {Unanswered.NO_PATH}
+    assert not any(message.startswith(cells.OPEN) for _, message in sent)

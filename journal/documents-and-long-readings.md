@@ -52,7 +52,7 @@ We expected a library to fail on what it can't read. It seldom does.
 | Arabic, printed by Chromium | Two words of three spelt backwards | Refused. A few such words are marked |
 | Hebrew, likewise | Right by itself, and in reverse order within an English line | The same |
 
-The last four of the hundred are open. A PDF's structure has no checksum, and an encrypted file's streams are not checked.
+A PDF's structure has no checksum, so the last four of the hundred [are a limit](#lines-entries-and-scans).
 
 ## Long readings
 
@@ -139,8 +139,41 @@ Two manuals from pdfTeX, of 53 pages, lost one `>`, which is off its page. A mad
 These are the least and most of three alternating runs, on a machine with more work than cores. So the 10 s now hold under a third as many full pages. We kept that limit, since files take turns.
 A page is drawn with at most 8 million pixels. One with 3,000 texts on one spot is refused for its memory.
 
-A form's entry is not looked at, unless the file calls it hidden, and a scan's text takes any pattern for its picture. Both are open.
-A line drawn through words is still not told. Underlines, tables' rules and pictures cross letters' places too, and we tried no rule for it.
+## Lines, entries and scans
+
+Three kinds of text escaped that rule, and each now goes by the same drawings. It took 150 more lines, where we had hoped for fewer.
+
+| Text | Rule |
+|---|---|
+| A form's entry, or a comment typed on the page | A copy of the page is flattened, so that these are letters like any others. A value is sent if all its letters are seen in its place, and else what is seen there. That also stops a password, and what has scrolled out of its box |
+| A tick | It may be any shape or none, so a letter is drawn in its place, and must be seen |
+| A scan's | The lowest pictures are taken away, and that must change the letter's place. The page is then drawn on a colour that no paper has, so that a scan whose ink is a second layer still shows |
+| Words with a line through them | In the drawing without text, something runs across the letter, with one colour above and below. The mark says just that, since a chart's grid may cross a label too |
+
+| Tried, or thought of | Why not |
+|---|---|
+| Flatten the page itself | By PDFium's source, it then takes Letter for an inherited size, and hides inherited fonts |
+| Draw the ticks' letters in the file itself | Every box then read as `Off`. Only a real form showed that |
+| Compare a line with the letter's foot | Missed double lines through 8 px text |
+| Skip a text whose letters' own places are even | Chromium draws a comma by itself, under the line, which split `1,200.50` in three |
+| A scan is all that was drawn before its text | OCRmyPDF draws the text first. Not built |
+
+| File, one of each | Change |
+|---|---|
+| Chromium: 50 struck phrases, of 8 to 40 px, pale, double, turned and white on black | All marked. One pale full stop between two lines counts as hidden |
+| Chromium: underlines, a tight table, highlights, a fraction, 40 sentences on a photograph | None |
+| Two manuals from pdfTeX, and a diagram | None |
+| A tilted picture of a page, through Tesseract and through OCRmyPDF | None. With a photograph pasted on it, most covered words were sent before. Now none is, but for a letter at the edge and a line whose lower half shows |
+| ReportLab's form of 11 fields, and pypdf's edits of it | Only the covered, scrolled and starred entries. A typed comment without an appearance, which PDFium shows as an empty box, is hidden too |
+
+In three alternating runs, the manual of 36 pages took 1.5 to 1.7 s where it took 1.2 to 1.5. The page with the photograph took 0.5 to 0.6 s where it took 0.3 to 0.4.
+
+**Open: a pattern that is painted into the scan's own picture.** Such a file is built just as OCRmyPDF builds an honest one. Telling them apart means recognising the letters again, which needs an OCR engine.
+For that reason a line that was drawn on the paper is not told either: the text is what the file's OCR made of it.
+
+**Damage.** An encrypted file's streams are now checked in a decrypted copy. Of 200 copies with 16 random bytes overwritten, 132 were read with other text, and now 1. With objects packed in streams, it was 149, and is 0.
+Our first check refused such a file whole, since PDFium also decrypts its table of objects, which never is encrypted.
+What is left is a limit of the format. If `/Contents` becomes `/Contants`, the file is a valid PDF with a blank page and a key that readers must ignore, and viewers show just that.
 
 ## Two scripts that fail are no bugs
 

@@ -176,3 +176,12 @@ No second reader has checked these.
 | `llama/test_branches.py`, branches reuse their trunk | It demanded exactly one cold prompt, and once found none on a crowded machine. By the code, a branch had overtaken a trunk that had read a block, but we could not reproduce that. It now demands at most one, and that all of the trunk was read here |
 | `gateway/test_guards.py`, a pass by lottery | It waits a second before it looks, since a passed answer now ends in a later turn. Without that it passed with its guard removed |
 | `gateway/test_checked_load.py`, a club with many new keys | Its seed now passes, and keeps its limits. Seed 3 is added as the expected failure |
+
+## Lines, entries and scans in PDFs
+
+These are in `gateway/api/test_pdfs.py`, and await a second reader.
+
+| Test | Change |
+|---|---|
+| Damage to a file's structure, an expected failure | Deleted. Its file is read as a viewer shows it, which is [a limit](documents-and-long-readings.md#lines-entries-and-scans). The encrypted half of its row has a passing test |
+| Entries and comments are read; a form that lost its list of fields | Only their set-up. The comment's icon lay on the entry, and the list's box was too small to show its choices |

@@ -6,18 +6,22 @@ import threading
 import zlib
 from base64 import a85encode, b64encode
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import md5
 
 import anthropic
 import pytest
+from cryptography.hazmat.decrepit.ciphers.algorithms import ARC4
+from cryptography.hazmat.primitives.ciphers import Cipher
 
 from hearthnet.gateway.api import pdfs
-from hearthnet.gateway.api.pdf_lines import HIDDEN
+from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN
 from hearthnet.gateway.api.pdf_text import MAX_PAGES
 from tests.gateway.api.front import MODEL
 
 pytestmark = pytest.mark.real
 
 SCAN, LOGO = b"/Scan Do", b"/Logo Do"
+FIELD = b"<</Subtype /Widget /FT /Tx /T (Town) /V (Oslo) /Rect [0 0 99 20]>>"
 
 
 def says(text, font="Plain"):
@@ -29,8 +33,8 @@ def _stream(data, entries=b""):
     return b"<<%s /Filter /FlateDecode /Length %d>>\nstream\n%s\nendstream" % (entries, len(packed), packed)
 
 
-def pdf(*pages, notes=b"", catalog=b"", trailer=b""):
-    """Each page is what it draws. Object 4 is a filled field."""
+def pdf(*pages, notes=b"", catalog=b"", trailer=b"", fourth=FIELD):
+    """Each page is what it draws. Notes can name object 4."""
     grey = b"/Subtype /Image /ColorSpace /DeviceGray /BitsPerComponent 8 /Width %d /Height %d"
     kids = b" ".join(b"%d 0 R" % (8 + 2 * at) for at in range(len(pages)))
     objects = [
@@ -39,7 +43,7 @@ def pdf(*pages, notes=b"", catalog=b"", trailer=b""):
         b"<</Font <</Plain <</Subtype /Type1 /BaseFont /Helvetica /Encoding /WinAnsiEncoding>>"
         b" /Arabic <</Subtype /Type1 /BaseFont /Helvetica /Encoding <</Differences [97 /uni0627]>>>>"
         b" /Nameless 7 0 R>> /XObject <</Scan 5 0 R /Logo 6 0 R>>>>",
-        b"<</Subtype /Widget /FT /Tx /T (Town) /V (Oslo) /Rect [0 0 99 20]>>",
+        fourth,
         _stream(bytes(1000 * 1000), grey % (1000, 1000)),
         _stream(bytes(100), grey % (10, 10)),
         b"<</Subtype /Type0 /Encoding /Identity-H /DescendantFonts [<</Subtype /CIDFontType2>>]>>",
@@ -94,7 +98,7 @@ def test_each_api_s_form_gives_the_same_text_from_one_reading(front, children):
 
 
 def test_entries_and_comments_are_read_and_pictures_are_marked(front):
-    notes = b"4 0 R <</Subtype /Text /Contents (Too dear) /Rect [0 0 9 9]>>"
+    notes = b"4 0 R <</Subtype /Text /Contents (Too dear) /Rect [200 0 209 9]>>"
     file = pdf(says("Town:") + LOGO, notes=notes, catalog=b"/AcroForm <</Fields [4 0 R]>>")
     assert (
         read(front, file)
@@ -120,7 +124,7 @@ def test_a_power_is_no_digit_and_an_empty_cell_keeps_its_place(front, turn):
 
 
 def test_a_form_is_read_as_it_is_shown_though_merging_lost_its_list_of_fields(front):
-    notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 0 9 9]
+    notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 50 99 110]
         /Opt [[(1) (Nuts)] [(2) (Eggs)] [(3) (Fish)]] /V [(1) (3)]>>"""
     assert read(front, pdf(says("Form"), notes=notes)).endswith("Oslo]\n[Field Allergies: Nuts, Fish]")
 
@@ -131,9 +135,21 @@ def test_words_that_a_reader_struck_out_are_named(front):
     assert read(front, pdf(lines, notes=notes)).endswith("[Struck out: not]")
 
 
-@pytest.mark.xfail(strict=True, reason="a drawn line is not told from a rule or a picture")
-def test_words_with_a_line_drawn_through_them_are_not_sent_as_if_they_stood(front):
-    assert read(front, pdf(says("Secret") + b"18 403 m 60 403 l S")) != "[Page 1]\nSecret"
+PRICES = placed((9, 20, 400, b"Now 9, was"), (9, 80, 400, b"1,200.50"), (9, 130, 400, b"gross"))
+STRIKES = {
+    "line": b"79 403 m 116 403 l S",
+    "thin red box": b"1 0 0 rg 79 402.5 37 .4 re f",
+    "slanted": b".5 w 79 402 m 116 404 l S",
+    "double, and underlined": b"79 402 37 .4 re 79 403.4 37 .4 re 79 398.6 37 .4 re f",
+    "picture": b"37 0 0 .6 79 402.5 cm " + LOGO,
+}
+
+
+@pytest.mark.parametrize("turn", [b"", b"0 1 -1 0 600 0 cm "])
+@pytest.mark.parametrize("how", STRIKES)
+def test_words_with_a_line_drawn_through_them_are_not_sent_as_if_they_stood(front, how, turn):
+    text = " ".join(read(front, pdf(turn + PRICES + STRIKES[how])).split())
+    assert f"Now 9, was {CROSSED}1,200.50] gross" in text
 
 
 SECRET, BOX = says("gypsy 47"), b"18 395 60 15 re f "
@@ -181,6 +197,11 @@ SHOWINGS = {
     "tiny": b".3 0 0 .3 0 0 cm " + says(WORDS),
     "outlined": b".1 w 1 Tr " + says(WORDS),
     "drawn twice": says(WORDS) * 2,
+    "underlined": says(WORDS) + b"20 398.7 150 .5 re f",
+    "on a rule": b"0 399.8 600 .5 re f " + says(WORDS),
+    "in a tight cell": says(WORDS) + b".5 w 19 398 150 9.5 re S",
+    "across a column's rule": b".5 w 62 0 m 62 800 l S " + says(WORDS),
+    "half highlighted": b"1 1 0 rg 0 397 600 6 re f 0 g " + says(WORDS),
 }
 
 
@@ -197,16 +218,66 @@ def test_a_scan_s_text_is_sent_except_where_its_picture_is_blacked_out(front):
     assert read(front, pdf(STRIPES + layer + BOX)) == f"[Page 1]\nName\n{HIDDEN}\n[Pictures are left out]"
 
 
-COVERED = {
-    "entry": pdf(says("Town:"), notes=b"4 0 R <</Subtype /Square /IC [0 0 0] /Rect [0 0 99 20]>>"),
-    "scan": pdf(placed((9, 20, 500, b"Town:")) + b"3 Tr " + says("Oslo") + STRIPES),
+UNDER = b"3 Tr " + placed((9, 20, 500, b"Town:")) + says("Oslo")
+MASK = b"BI /W 400 /H 1 /IM true ID %s EI Q " % (b"\x55" * 50)
+SCANS = {
+    "over its text": UNDER + STRIPES,
+    "on white paper": b"1 g 0 0 600 800 re f " + STRIPES + UNDER,
+    "in strips": b"".join(STRIPES.replace(b"800 0 0", b"450 0 %d" % at) for at in (450, 0)) + UNDER,
+    "in two layers": STRIPES.replace(b"\x55", b"\xff") + b"q 300 0 0 300 0 300 cm " + MASK + UNDER,
 }
 
 
-@pytest.mark.xfail(strict=True, reason="entries are not looked at, and any pattern passes for a scan")
-@pytest.mark.parametrize("what", COVERED)
-def test_a_covered_entry_or_scan_is_not_sent(front, what):
-    assert "Oslo" not in read(front, COVERED[what])
+@pytest.mark.parametrize("how", SCANS)
+def test_a_scan_s_text_is_sent(front, how):
+    assert read(front, pdf(SCANS[how])) == "[Page 1]\nTown:\nOslo\n[Pictures are left out]"
+
+
+def test_a_line_drawn_on_a_scan_is_told(front):
+    assert f"Town:\n{CROSSED}Oslo]" in read(front, pdf(STRIPES + UNDER + b"18 403 m 60 403 l S"))
+
+
+def filled(*notes, drawn=b"", look=None):
+    """A `look` is what object 4 draws."""
+    fourth = _stream(look, b"/BBox [0 0 99 20]") if look else FIELD
+    return pdf(says("Town:") + drawn, notes=b" ".join(notes), fourth=fourth)
+
+
+def square(right=99):
+    return b"<</Subtype /Square /IC [0 0 0] /Rect [0 0 %d 20]>>" % right
+
+
+TICKED = (
+    b"<</Subtype /Widget /FT /Btn /T (In) /V /Oslo /AS /Oslo /Rect [0 0 20 20] /AP <</N <</Oslo 4 0 R>>>>>>"
+)
+TYPED = b"<</Subtype /FreeText /Contents (Oslo) /Rect [0 0 99 20] /AP <</N 4 0 R>>>>"
+OSLO = b"BT /Helv 9 Tf 2 5 Td (Oslo) Tj ET"
+PATCH = STRIPES.replace(b"600 0 0 800 0 0", b"90 0 0 20 0 393").replace(b"\x55\x55", b"\x00\xff")
+COVERED = {
+    "entry": filled(b"4 0 R", square()),
+    "half of an entry": filled(b"4 0 R", square(18)),
+    "entry on a black box": filled(b"4 0 R", drawn=b"0 0 99 20 re f"),
+    "password": filled(b"<</Subtype /Widget /FT /Tx /Ff 8192 /T (a) /V (Oslo) /Rect [0 0 99 20]>>"),
+    "entry that is shown blank": filled(FIELD[:-2] + b"/AP <</N 4 0 R>>>>", look=b"q Q"),
+    "tick": filled(TICKED, square(), look=b"5 5 9 9 re f"),
+    "typed comment": filled(TYPED, square(), look=OSLO),
+    "scan under a picture": pdf(STRIPES + UNDER + PATCH),
+    "scan under shapes": pdf(UNDER + STRIPES + BOX + b"1 g " + b"1 0 0 1 2 0 cm 18 395 1 15 re f " * 20),
+    "scan with a pattern painted into it": pytest.param(
+        pdf(UNDER + STRIPES), marks=pytest.mark.xfail(strict=True, reason="any pattern passes for letters")
+    ),
+}
+
+
+@pytest.mark.parametrize("file", COVERED.values(), ids=COVERED)
+def test_a_covered_entry_or_scan_is_not_sent(front, file):
+    text = read(front, file)
+    assert "Os" not in text and "Town:" in text and HIDDEN in text
+
+
+@pytest.mark.parametrize(("note", "said"), [(TICKED, "Field In"), (TYPED, "Comment")], ids=["tick", "typed"])
+def test_a_tick_or_a_typed_comment_that_is_not_covered_is_sent(front, note, said):
+    assert read(front, filled(note, look=OSLO)) == f"[Page 1]\nTown:\n[{said}: Oslo]"
 
 
 def in_ascii85(packed):
@@ -229,6 +300,31 @@ LOCK = b"/ID [(a) (a)] /Encrypt <</Filter /Standard /V 1 /R 2 /P -4 /O (%s) /U (
     b"o" * 32,
     b"u" * 32,
 )
+PADDING = bytes.fromhex("28bf4e5e4e758a4164004e56fffa01082e2e00b6d0683e802f0ca9fe6453697a")
+
+
+def with_an_owner_s_password(drawn, damaged=False, **more):
+    """RC4 with 40 bits, as in section 7.6.3 of ISO 32000-1. It opens without a password."""
+
+    def rc4(key, data):
+        return Cipher(ARC4(key), None).encryptor().update(data)
+
+    key, packed = md5(PADDING + b"o" * 32 + b"\xfc\xff\xff\xffa").digest()[:5], zlib.compress(drawn)
+    file = pdf(
+        drawn, **more, trailer=LOCK.replace(b"(%s)" % (b"u" * 32), b"<%s>" % rc4(key, PADDING).hex().encode())
+    )
+    for number, plain in (5, zlib.compress(bytes(10**6))), (6, zlib.compress(bytes(100))), (9, packed):
+        kept = plain[:-9] + bytes(9) if damaged and number == 9 else plain
+        file = file.replace(plain, rc4(md5(key + bytes([number, 0, 0, 0, 0])).digest()[:10], kept))
+    return file
+
+
+def test_a_file_with_only_an_owner_s_password_is_read(front):
+    table = _stream(b"never encrypted", b"/Type /XRef")
+    file = with_an_owner_s_password(says("One"), fourth=table, catalog=b"/Spare 4 0 R")
+    assert read(front, file) == "[Page 1]\nOne"
+
+
 UNREADABLE = {
     "scanned": (pdf(says("Typed"), SCAN), "page 2 is a scan"),
     "stamped": (pdf(says("Scanned by a phone") + SCAN), "page 1 is a scan"),
@@ -246,6 +342,7 @@ UNREADABLE = {
     ),
     "headless": (pdf(says("One"), b"q").replace(zlib.compress(b"q"), b"?" * 9), "damaged"),
     "in ascii85": (in_ascii85(zlib.compress(says("Two"))[:-9] + bytes(9)), "damaged"),
+    "encrypted and garbled": (with_an_owner_s_password(says("One") + says("Two"), damaged=True), "damaged"),
     "junk": (b"%PDF-1.7 junk %%EOF", "damaged"),
     "many": (pdf(*[says("a")] * (MAX_PAGES + 1)), f"at most {MAX_PAGES}"),
 }
@@ -263,13 +360,6 @@ def test_a_few_right_to_left_letters_are_marked(front):
     assert read(front, pdf(says("Their first letter, four times, is ") + says("aaaa", "Arabic"))).endswith(
         "may be out of order]"
     )
-
-
-@pytest.mark.xfail(strict=True, reason="a PDF's structure has no checksum")
-def test_damage_to_a_file_s_structure_loses_no_text_unnoticed(front):
-    file = pdf(says("One"), says("Two")).replace(b"/Contents 11", b"/Cont#nts 11")
-    reply = front.send("/hearthnet/text", file)
-    assert reply.status == 400 or "Two" in json.load(reply)["text"]
 
 
 def test_text_is_bounded_in_one_file_and_over_all(front, monkeypatch):

@@ -5,7 +5,7 @@ raised and lowered letters are marked as in TeX, and what follows a wide gap is 
 """
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Container, Iterable, Iterator
 from ctypes import c_double
 from itertools import pairwise
 from math import hypot
@@ -16,6 +16,8 @@ from pypdfium2 import raw
 
 UNKNOWN = "\ufffd"
 HIDDEN = "[Hidden text is left out]"
+# It says what is seen, since a chart's grid may cross a label too.
+CROSSED = "[Line drawn through: "
 # In the widths of a usual letter: from one letter to the next across a wide gap, and the most padding.
 _WIDE, _LAST_COLUMN = 4, 200
 
@@ -27,15 +29,19 @@ class _Letter(NamedTuple):
     along: float
     up: float
     size: float
+    crossed: bool
 
 
-def page_text(page: object, hidden: set[int]) -> str:
+def page_text(
+    page: object, places: Iterable[int], hidden: Container[int] = (), crossed: Container[int] = ()
+) -> str:
     """`page` is PDFium's handle for a page's text. Each run of `hidden` characters becomes one mark."""
-    if not (letters := list(_letters(page, hidden))):
+    if not (letters := list(_letters(page, places, hidden, crossed))):
         return ""
     steps = [b.along - a.along for a, b in pairwise(letters) if not b.gap and b.along > a.along]
     width, margin = median(steps or [5.0]), min(each.along for each in letters)
     lines, script, base, last = [""], "", letters[0], letters[0]
+    crossing = False
     for letter in letters:
         step, rise = letter.along - last.along, letter.up - base.up
         beside = step > -width and abs(rise) < 0.7 * base.size
@@ -45,6 +51,7 @@ def page_text(page: object, hidden: set[int]) -> str:
         mark = ("^{" if rise > 0 else "_{") if shifted else ""
         if script and mark != script:
             lines[-1] += "}"
+        lines[-1] += "]" * (crossing > letter.crossed)
         if "\n" in letter.gap and not beside:
             lines.append("")
         if wide or not lines[-1]:
@@ -52,17 +59,19 @@ def page_text(page: object, hidden: set[int]) -> str:
             lines[-1] = (lines[-1] + "  " * bool(lines[-1])).ljust(column)
         elif letter.gap.strip("\r\n") or (letter.gap and not (mark or script)):
             lines[-1] += " "
-        lines[-1] += mark * (mark != script) + letter.text
-        script, base, last = mark, base if mark else letter, letter
-    spelt = "\n".join(lines) + "}" * bool(script)
+        lines[-1] += CROSSED * (letter.crossed > crossing) + mark * (mark != script) + letter.text
+        script, crossing, base, last = mark, letter.crossed, base if mark else letter, letter
+    spelt = "\n".join(lines) + "}" * bool(script) + "]" * crossing
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def _letters(page: object, hidden: set[int]) -> Iterator[_Letter]:
+def _letters(
+    page: object, places: Iterable[int], hidden: Container[int], crossed: Container[int]
+) -> Iterator[_Letter]:
     """Their places are measured along their own lines, which may be turned."""
     x, y, turn, gap, level = c_double(), c_double(), raw.FS_MATRIX(), "", None
     text = ""
-    for at in range(raw.FPDFText_CountChars(page)):
+    for at in places:
         code = raw.FPDFText_GetUnicode(page, at)
         hyphen = code == 2 and raw.FPDFText_IsHyphen(page, at)  # It stands for the line's end too.
         named = not raw.FPDFText_HasUnicodeMapError(page, at)
@@ -80,5 +89,6 @@ def _letters(page: object, hidden: set[int]) -> Iterator[_Letter]:
             size = abs(raw.FPDFText_GetFontSize(page, at)) * hypot(turn.c, turn.d)
         text = "-" if hyphen else chr(code) if named and 32 <= code <= sys.maxunicode else UNKNOWN
         text = HIDDEN if at in hidden else text
-        yield _Letter(gap, text, x.value * cos + y.value * sin, y.value * cos - x.value * sin, size)
+        along, up = x.value * cos + y.value * sin, y.value * cos - x.value * sin
+        yield _Letter(gap, text, along, up, size, at in crossed)
         gap = "\n" * hyphen

@@ -1,14 +1,18 @@
-"""Which of a PDF page's characters a reader can't see, whatever hides them.
+"""A PDF page's text as a reader sees it: without what is hidden, and with what a line is drawn through.
 
-The page is drawn without its text and with it, and a letter is seen if that makes a difference in its place.
+A letter is seen if the page, drawn without it and with it, differs in its place.
+A scan's text has no ink, so the same is asked of the picture that it stands for.
 """
 
 from ctypes import addressof, c_double, c_uint
-from math import ceil, sqrt
+from functools import cached_property
+from math import ceil, hypot, sqrt
 from operator import sub
 
 import pypdfium2
 from pypdfium2 import raw
+
+from hearthnet.gateway.api.pdf_lines import page_text
 
 # Pixels to a point, and the most pixels of a page.
 _SCALE, _PIXELS = 2, 8_000_000
@@ -16,31 +20,65 @@ _SCALE, _PIXELS = 2, 8_000_000
 _CONTRAST = 40
 # What is no more pixels high than this is judged whole.
 _DOT = 4
+# PDFium follows drawings within drawings less deep than this.
+_DEEPEST = 100
+# In font sizes above the baseline, from a letter's head down. An underline lies under the last.
+_HEIGHTS = [each / 100 for each in range(66, -1, -3)]
+# Those of them at which a line goes through a letter.
+_THROUGH = range(4, 17)
+_WHITE, _UNLIKE_PAPER = (255, 255, 255, 255), (255, 128, 0, 255)
 _INKLESS = raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP
 
 # Left, top, right and bottom, in pixels.
 _Box = tuple[int, int, int, int]
+# Left, bottom, right and top, in points.
+_Bounds = tuple[float, float, float, float]
 
 
 class Sight:
-    def __init__(self, page: pypdfium2.PdfPage, texts: list[object]) -> None:
-        """`texts` are PDFium's handles for all that draws text on the page. They are switched off."""
+    def __init__(self, page: pypdfium2.PdfPage) -> None:
+        """It switches the page's texts off."""
         self._page, (self._left, _, _, self._top) = page, page.get_bbox()
         self._scale = min(_SCALE, sqrt(_PIXELS / (page.get_width() * page.get_height())))
         self._width = ceil(page.get_size()[page.get_rotation() // 90 % 2] * self._scale)
-        for each in texts:
-            raw.FPDFPageObj_SetIsActive(each, False)
-        self._bare = self._draw([])
-        self._height = len(self._bare) // (4 * self._width)
+        self.letters, self.parts = page.get_textpage(), list(page.get_objects(max_depth=_DEEPEST))
+        self.places = range(self.letters.count_chars())
+        self.hidden, self._crossed = set[int](), set[int]()
+        if self.places:
+            _switch([each.raw for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT], False)
+            self._bare = self._draw([])
+            self._height = len(self._bare) // (4 * self._width)
+            self._look()
 
-    def unseen(self, letters: object) -> set[int]:
-        """`letters` is PDFium's handle for the page's text."""
-        hidden = set[int]()
+    def text(self) -> str:
+        return page_text(self.letters.raw, self.places, self.hidden, self._crossed)
+
+    def text_in(self, left: float, bottom: float, right: float, top: float, lines: bool = True) -> str:
+        """That of the letters whose middles are there, on one line."""
+        places = (at for at, (x, y) in enumerate(self._middles) if left <= x <= right and bottom <= y <= top)
+        return " ".join(
+            page_text(self.letters.raw, places, self.hidden, self._crossed if lines else ()).split()
+        )
+
+    @cached_property
+    def _middles(self) -> list[tuple[float, float]]:
+        boxes = (self.letters.get_charbox(at, loose=True) for at in self.places)
+        return [((left + right) / 2, (bottom + top) / 2) for left, bottom, right, top in boxes]
+
+    def _look(self) -> None:
+        hidden = self.hidden
         # Texts that overlap are drawn apart, or a label on a box would vouch for what is under it.
         layers: list[tuple[bytearray, list[object], dict[int, _Box]]] = []
-        for text, boxes in self._texts(letters, hidden):
+        for text, boxes, inkless in self._texts():
             lefts, tops, rights, bottoms = zip(*boxes.values(), strict=True)
             left, top, right, bottom = min(lefts), min(tops), max(rights), max(bottoms)
+            lines = self._covers if inkless else self._bare
+            x0, y0, x1, y1 = self._loose_box(min(boxes)) or (left, top, right, bottom)  # Commas are too low.
+            if not self._is_even(lines, min(left, x0), min(top, y0), max(right, x1), max(bottom, y1)):
+                self._crossed.update(at for at in boxes if self._is_crossed(lines, at))
+            if inkless:
+                hidden.update(at for at, box in boxes.items() if not self._pictured(*box))
+                continue
             middle, edge = (top + bottom) // 2 * self._width, min(2, (right - left) // 2)
             free = (each for each in layers if 1 not in each[0][middle + left + edge : middle + right - edge])
             if not (layer := next(free, None)):
@@ -59,13 +97,14 @@ class Sight:
                     drawn, left + (right - left) // 4, top, right - (right - left) // 4, bottom
                 ):
                     hidden.add(at)
-        return hidden
+        self._crossed -= hidden
 
-    def _texts(self, letters: object, hidden: set[int]) -> list[tuple[object, dict[int, _Box]]]:
-        """Each text with its letters' places. What needs no drawing to be judged goes to `hidden`."""
+    def _texts(self) -> list[tuple[object, dict[int, _Box], bool]]:
+        """Each text with the places of its letters that are on the page, and whether it lacks ink."""
+        letters = self.letters.raw
         found: dict[int, tuple[object, dict[int, _Box], bool]] = {}
-        x0, x1, y0, y1, loose = c_double(), c_double(), c_double(), c_double(), raw.FS_RECTF()
-        for at in range(raw.FPDFText_CountChars(letters)):
+        x0, x1, y0, y1 = c_double(), c_double(), c_double(), c_double()
+        for at in self.places:
             if raw.FPDFText_GetUnicode(letters, at) in (9, 10, 13, 32, 160):
                 continue
             if not (text := raw.FPDFText_GetTextObject(letters, at)):
@@ -74,16 +113,20 @@ class Sight:
                 found[key] = text, {}, _inkless(text)
             _, boxes, inkless = found[key]
             if inkless:
-                raw.FPDFText_GetLooseCharBox(letters, at, loose)
-                box = self._box(loose.left, loose.top, loose.right, loose.bottom)
+                box = self._loose_box(at)
             else:
                 raw.FPDFText_GetCharBox(letters, at, x0, x1, y0, y1)
                 box = self._box(x0.value, y1.value, x1.value, y0.value)
-            if not box or (inkless and not self._pictured(*box)):
-                hidden.add(at)
-            elif not inkless:
+            if box:
                 boxes[at] = box
-        return [(text, boxes) for text, boxes, _ in found.values() if boxes]
+            else:
+                self.hidden.add(at)
+        return [each for each in found.values() if each[1]]
+
+    def _loose_box(self, at: int) -> _Box | None:
+        """As high as the font, and not just as the letter."""
+        raw.FPDFText_GetLooseCharBox(self.letters.raw, at, loose := raw.FS_RECTF())
+        return self._box(loose.left, loose.top, loose.right, loose.bottom)
 
     def _box(self, left: float, top: float, right: float, bottom: float) -> _Box | None:
         """None if its middle is off the page."""
@@ -94,13 +137,29 @@ class Sight:
         on = 0 < x0 + x1 < 2 * self._width and 0 < y0 + y1 < 2 * self._height
         return (max(x0, 0), max(y0, 0), min(x1, self._width), min(y1, self._height)) if on else None
 
-    def _draw(self, texts: list[object]) -> memoryview:
-        for each in texts:
-            raw.FPDFPageObj_SetIsActive(each, True)
-        drawn = self._page.render(self._scale, rotation=-self._page.get_rotation() % 360, prefer_bgrx=True)
-        for each in texts:
-            raw.FPDFPageObj_SetIsActive(each, False)
+    def _draw(self, texts: list[object], paper: tuple[int, ...] = _WHITE) -> memoryview:
+        _switch(texts, True)
+        upright = -self._page.get_rotation() % 360
+        drawn = self._page.render(self._scale, rotation=upright, prefer_bgrx=True, fill_color=paper)
+        _switch(texts, False)
         return memoryview(drawn.buffer).cast("B")
+
+    @cached_property
+    def _covers(self) -> memoryview:
+        """What lies on a scan. Its own pictures are the lowest, so it is drawn from above those."""
+        ground, pictures = list[object](), list[_Bounds]()
+        for part in self.parts if any(each.type == raw.FPDF_PAGEOBJ_IMAGE for each in self.parts) else ():
+            if part.type == raw.FPDF_PAGEOBJ_IMAGE:
+                bounds = _bounds(part)
+                if not any(_overlap(bounds, each) for each in pictures):
+                    ground.append(part.raw)
+                pictures.append(bounds)
+            elif not pictures and part.type in (raw.FPDF_PAGEOBJ_PATH, raw.FPDF_PAGEOBJ_SHADING):
+                ground.append(part.raw)
+        _switch(ground, False)
+        drawn = self._draw([], _UNLIKE_PAPER)
+        _switch(ground, True)
+        return drawn
 
     def _shows(self, drawn: memoryview, left: int, top: int, right: int, bottom: int) -> bool:
         """In both halves, since a tail may stick out of a box. A small letter is drawn paler than it is."""
@@ -112,23 +171,72 @@ class Sight:
         ):
             for row in rows:
                 at = row * stride + 4 * left
-                if any(
-                    map(least.__lt__, map(abs, map(sub, drawn[at : at + length], bare[at : at + length])))
-                ):
+                if _difference(drawn[at : at + length], bare[at : at + length]) > least:
                     break
             else:
                 return False
         return True
 
     def _pictured(self, left: int, top: int, right: int, bottom: int) -> bool:
-        """A scan's text has no ink, and stands roughly on its picture. It is seen unless that is blank."""
+        """A scan's text stands roughly on its picture. It is seen unless that is blank or covered."""
         third = (bottom - top) // 3
         left, right = max(0, min(left, right - 2 * third)), min(self._width, max(right, left + 2 * third))
         for row in range(top + third, bottom - third // 2):
             greens = self._bare[4 * (row * self._width + left) + 1 : 4 * (row * self._width + right) : 4]
             if max(greens) - min(greens) > _CONTRAST:
-                return True
+                return self._shows(self._covers, left, top + third, right, bottom - third // 2)
         return False
+
+    def _is_even(self, drawn: memoryview, left: int, top: int, right: int, bottom: int) -> bool:
+        """Whether all of a place has one colour. Most have, which spares looking for lines."""
+        starts = range(4 * (top * self._width + left), 4 * bottom * self._width, 4 * self._width)
+        row = bytes(drawn[starts[0] : starts[0] + 4]) * (right - left)
+        return all(bytes(drawn[at : at + len(row)]) == row for at in starts)
+
+    def _is_crossed(self, drawn: memoryview, at: int) -> bool:
+        """Whether something runs across a letter, with the same colour above it and below."""
+        raw.FPDFText_GetCharOrigin(self.letters, at, x := c_double(), y := c_double())
+        raw.FPDFText_GetMatrix(self.letters, at, turn := raw.FS_MATRIX())
+        size, (left, bottom, right, top) = (
+            raw.FPDFText_GetFontSize(self.letters, at),
+            self.letters.get_charbox(at),
+        )
+        across = ((left + right) / 2 - x.value) * turn.a + ((bottom + top) / 2 - y.value) * turn.b
+        middle = across / (hypot(turn.a, turn.b) ** 2 or 1)
+
+        def colour(along: float, up: float) -> memoryview:
+            column = (x.value + along * turn.a + up * size * turn.c - self._left) * self._scale
+            row = (self._top - y.value - along * turn.b - up * size * turn.d) * self._scale
+            start = 4 * (int(row) * self._width + int(column))
+            return drawn[start : start + 3]
+
+        for along in (middle, middle - size / 8, middle + size / 8):
+            head = colour(along, _HEIGHTS[0])
+            steps = [_difference(head, colour(along, up)) for up in _HEIGHTS]
+            if not any(steps[each] > _CONTRAST and min(steps[each:]) <= _CONTRAST // 8 for each in _THROUGH):
+                return False
+        return True
+
+
+def _switch(parts: list[object], on: bool) -> None:
+    for each in parts:
+        raw.FPDFPageObj_SetIsActive(each, on)
+
+
+def _difference(first: memoryview, second: memoryview) -> int:
+    return max(map(abs, map(sub, first, second)), default=0)
+
+
+def _bounds(part: pypdfium2.PdfObject) -> _Bounds:
+    bounds: _Bounds = part.get_bounds()
+    while part := part.container:
+        bounds = part.get_matrix().on_rect(*bounds)
+    return bounds
+
+
+def _overlap(first: _Bounds, second: _Bounds) -> bool:
+    """By over a point each way, since a scan may come in strips."""
+    return all(min(first[at + 2], second[at + 2]) - max(first[at], second[at]) > 1 for at in (0, 1))
 
 
 def _inkless(text: object) -> bool:

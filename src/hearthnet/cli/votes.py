@@ -280,6 +280,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
     if not counted or {signed, counted[0].order} & carried:
         if isinstance(order, AddModel):
             await asyncio.sleep(NAMING_BLOCKS * roster.parameters.block_seconds)
+        if isinstance(order, Expel) and roster.gate.since:
+            return "That carried. To shut out that operator's links too, vote for: hearthnet network private"
         if isinstance(order, Privacy):
             return await _after_privacy(order, visitor)
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
@@ -363,6 +365,7 @@ async def _list(visitor: Visit) -> None:
     lines += _ids("Not seen for four weeks", founders.amendments.away)
     lines += _ids("Expelled", founders.amendments.expelled)
     lines += _ids("May have a third of the committee", roster.exemptions)
+    lines += _ids("Made the private network's secret", roster.gate.makers)
     now = roster.epoch.number
     for each in roster.overrides:
         lines.append(f"  {each.name} is {each.value:g} from epoch {each.epoch}, and this is epoch {now}.")

@@ -18,6 +18,7 @@ from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
 STURDY_RELAYS = 4
 # A running node does nothing else while it takes a census, and so many juries take it 0.4 s.
 MAX_JURIES_DRAWN = 1000
+_PRIVATE = "It is private: it serves only users whose link a member has shared since the last vote for that."
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -107,7 +108,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     serving = {name: sum(offering(node) and node.model == name for node in present) for name in roster.models}
     relaying = {relay.operator for relay in relays}
     members = {node.operator for node in present if judging(node) and node.number in roster.pooled}
-    lacks, advice = [], []
+    lacks, advice = [], [_PRIVATE] if roster.gate.since else []
     if lack := lack_of_relays(relays):
         lacks.append(lack)
     elif len(relaying) < STURDY_RELAYS:

@@ -22,7 +22,8 @@ LOOK_SECONDS = 1.0
 SHUT_OUT = "This network is private, and this gateway has no link that is still good."
 ASK_FOR_LINK = (
     "Ask a member for a new link, which `hearthnet network share` makes. Then stop the gateway, and start it "
-    "with that link after --join. Your settings are kept."
+    "with that link after --join. Your settings are kept. A member's gateway needs only the relay or host "
+    "beside it to be online."
 )
 NO_SECRET_YET = "This network is private, and serves no one until a founder's relay or host makes its secret."
 

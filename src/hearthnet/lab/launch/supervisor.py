@@ -193,5 +193,5 @@ class Supervisor:
 def _settled(node: ListedNode) -> bool:
     """In a resumed network, a node that a verdict or a decree has removed will not become ready."""
     status = node.says()
-    expelled = Cause.DROPPED in causes(status)
-    return status.get("ready") or expelled or status.get("standing") in ("suspended", "dropped")
+    removed = any(cause in causes(status) for cause in (Cause.DROPPED, Cause.SHUT_OUT))
+    return status.get("ready") or removed or status.get("standing") in ("suspended", "dropped")

@@ -1,0 +1,59 @@
+# Private networks
+
+**Problem.** A community couldn't keep strangers out. On 0.6.0, after `restrict` and `revoke-links`, new gateways joined and got answers, by an old link and
+by one that an ordinary user had made (measured once, by a model that played the founder). One leaked link gave away the members' machines for good.
+
+**Decision.** The ledger's `Gate` holds a public key. An entry carries shares only on a link whose handshake was signed with that key's secret.
+A vote for `private` empties the gate. A founder's node then makes a new secret, and members tell it to each other on the links that they already have.
+A link from `network share` holds it.
+
+The options below were weighed by argument. Only those in bold were built.
+
+## The proof
+
+| Option | Outcome |
+|---|---|
+| A password, with its digest on the ledger | Every entry could use what it is shown anywhere, and so could whoever reads its memory |
+| A MAC on the handshake | Bound to the link. But an entry needs the secret to check it, so one that returns after a vote would refuse everyone until it is told |
+| A member's certificate in each link | Links could be revoked one by one, but each would show the entry who brought this user |
+| Blind tokens or ring signatures | Our libraries have neither, and tokens need an issuer that is online |
+| **The secret's Ed25519 signature on the handshake's hash** | Of use on that link alone, the same key for all, and checked from the ledger |
+
+Hosts show the same proof on anonymous links. If jurors came in under their ids, an entry could tell a colluding host which query is a probe.
+
+## Who makes the secret
+
+| Option | Outcome |
+|---|---|
+| The first voter, so that the others vote for a key that they hold | It spreads while the vote is open. Founders who each run `expel` and then `private` would hand it to the member whom they are expelling |
+| The command whose vote carries | One founder can always wait to be last, and then withhold it, which closes the network. A command that dies loses it. Founding would need another mechanism |
+| Sealed to each member, on the ledger | 240 KB for 3,000 members (computed), where a transaction has 9 KiB. It misses those who are away, and no one can check a box |
+| Any relay | There are more colluders among them, and each could add a key |
+| **A founder's node, after the vote** | The ledger takes the first key. If its secret hasn't reached another founder's node in 10 s, that adds its own, once for each vote |
+
+Entries take any listed key, and everyone uses the first whose secret it has. So a founder that withholds costs 10 s, and no vote. If it then tells one member alone,
+to mark that member's guests, the member passes it on, and all change over. What is left is that links from before and after differ.
+
+The secret follows from the maker's key and the vote's time. So no crash loses it, and a vote that is repeated after a recovery gets another.
+No node asks for it. Whoever has it tells each linked peer that is a member on the roster which has the key, so no stale roster can give a new secret to an expelled member.
+
+`Genesis` can't gain a field. `admissions = 0` was free as a mark, but someone would set it and mean only "no uninvited hosts". So a private genesis has version 2,
+which earlier releases refuse, as they should. Its gate starts empty, and gets its key as after any vote.
+
+## The minute
+
+Shutting out at once would fail members' probes and audits until the secret reaches them. So entries honour the earlier state for 45 s of ledger time, and then
+close any link that still has circuits. A client gives up after 20 s, since its roster may be a lease behind. It ends its own circuits, and sends no more.
+
+That is why entries have no fault that says "get a new link". A gateway learns it from the certified roster, so no entry can lie about it, and no refusal ever
+makes a gateway doubt its entries, test its standbys or rest a reader.
+
+## What went wrong
+
+- **A resting gateway went back to rest.** The vote woke it, it was still within its 20 s, and so it counted as ready. It now rests only with the new secret.
+- **A paused founder's host would have added a key.** Its links are anonymous, so no one tells it the secret, and its owner's gateway would have been the only one to show that key.
+  Found by reading. A host now minds the secret only while it is on duty.
+- **A new short link dialled its sender's relay.** In a club that person has usually read the user's prompts, so the link would be refused, or cost a reader for a week.
+  A gateway now first asks its own entries, and dials nothing more if the link's secret fits their ledger.
+- **Late votes.** `private` can carry again, so the fifth and sixth founders' votes would begin a second one. An order names the gate that it replaces, which voids those that cross with the
+  last needed vote. A founder who comes later still is told that the vote is a new one. Refusing it for a while, as for grants, would also refuse a real second vote.

@@ -10,6 +10,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from hearthnet import RELEASE
 from hearthnet.net import dialling, sockets, stretches, watchdog
 from hearthnet.net import link as links
 from hearthnet.net.dialling import proxy_for
@@ -273,11 +274,22 @@ def test_a_hang_up_is_told_of_only_if_no_other_relay_answers(caplog, another_ans
     assert another_answers or ("port forward" in caplog.text and "older release" in caplog.text)
 
 
+def test_the_release_that_most_relays_name_is_passed_on_and_no_other_text():
+    relay_links = RelayLinks(Mock(random=bytes), None, Mock())
+    named = {b"liar": b"66.6.6", b"rude": b"99.0.0 from my.example", b"a": b"99.0.0", b"b": b"99.0.0"}
+    relay_links.want(dict.fromkeys(named, "a:1"))
+    for relay, release in named.items():
+        trouble = links._mismatch(b"hearthnet link 99/" + release)
+        assert "example" not in trouble
+        relay_links.on_close(Mock(peer=relay, trouble=trouble))
+    assert "They name 99.0.0." in relay_links.trouble
+
+
 def test_a_relay_tells_its_version_to_a_dialler_that_it_cannot_read():
     async def scene(port, far):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         writer.write(b"\0\x30" + bytes(range(48)))
-        assert (await reader.read())[2:] == links.PROLOGUE
+        assert (await reader.read())[2:] == links.PROLOGUE + f"/{RELEASE}".encode()
         writer.close()
 
     with_relay(scene)

@@ -58,7 +58,7 @@ def test_only_a_gateways_links_share_their_stretches(role, monkeypatch):
         service.sockets = SocketRuntime(asyncio.get_running_loop())
         return service
 
-    async def serve_http(service, closing):
+    async def serve_http(config, route, closing):
         shared.append(service.sockets.stretches_for(small=True) is service.sockets.small_reads)
         raise SetupError("that is far enough")
 

@@ -12,7 +12,8 @@ from hearthnet.node.folder import Folder
 
 CHANGES = re.compile(r"\.(unlink|touch|write_text|write_bytes|rename|mkdir)\(|shutil\.(move|rmtree|copy)")
 # `process.py` only answers a `leave` that is waiting, and a start deletes what that leaves behind.
-MAY_CHANGE_FILES = {"node/files.py", "node/process.py"}
+# `programs.py` only makes and deletes the copy for a rehearsal.
+MAY_CHANGE_FILES = {"node/files.py", "node/process.py", "node/programs.py"}
 
 
 @pytest.mark.parametrize("paused", [True, False])

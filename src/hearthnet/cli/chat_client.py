@@ -69,6 +69,8 @@ class Chat:
 
     def converse(self) -> None:
         note(f"Chatting with {self.model}. {_HELP}")
+        for news in (each for each in self._get("/status")["problems"] if each["cause"] == "upgrade"):
+            note(f"{news['text']} {news['remedy']} {news['command']}")
         while True:
             try:
                 # The user may act on an answer without asking again. The watcher alone has the turns now.

@@ -20,7 +20,7 @@ from hearthnet.models.catalog import check_fit, unused_gpu
 from hearthnet.models.engine import EngineError
 from hearthnet.net.sockets import split_address
 from hearthnet.node.access import check_exposure
-from hearthnet.node.condition import Problem, worst_first
+from hearthnet.node.condition import Cause, Problem, worst_first
 from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.folder import Folder, network_name
@@ -77,7 +77,7 @@ def run(args: argparse.Namespace) -> int:
             except SetupError as error:
                 report.say(False, error)
         for problem in worst_first(problems):
-            report.say(False, "\n".join(problem.lines()))
+            report.say(problem.cause is Cause.UPGRADE, "\n".join(problem.lines()))
     return 1 if report.failures else 0
 
 

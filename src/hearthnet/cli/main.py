@@ -28,6 +28,7 @@ COMMANDS = {
     "pause": "have a host finish its answers, free its memory and take no more",
     "resume": "let a paused host serve again",
     "leave": "have a host or relay finish its work and come off the roster",
+    "upgrade": "name a later release's program, which your nodes run once their network does",
     "start-afresh": "give a gateway that has lost its entries a new one",
     "card": "make a host's or relay's keys, and print the public ones",
     "network": "create a network, let people join, invite members, change its models",
@@ -46,7 +47,7 @@ LAB_COMMANDS = {
     "routesim": "replay a workload on thousands of simulated hosts",
 }
 # Commands that only other commands run.
-_UNLISTED = ("testbed-node",)
+_UNLISTED = ("rehearse", "testbed-node")
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 

@@ -13,7 +13,7 @@ from hearthnet.cli.terminal import printable
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.runtime import PeerError
 from hearthnet.node.client import OtherNode
-from hearthnet.node.condition import Problem, command
+from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder, network_name
@@ -63,7 +63,7 @@ def _show(folder: Folder) -> bool:
     condition = [each.lines() for each in status.problems] or [[status.progress]]
     for lines in (*condition, status.details):
         print(printable("".join(f"\n  {line}" for line in lines)))
-    return not status.problems
+    return all(each.cause is Cause.UPGRADE for each in status.problems)
 
 
 def read_status(folder: Folder, details: bool = True) -> Status:

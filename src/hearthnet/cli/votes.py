@@ -11,10 +11,11 @@ from itertools import islice, permutations
 
 from msgspec.structs import replace
 
+from hearthnet import RELEASE
 from hearthnet.cli import options, texts
 from hearthnet.cli.departures import harm_without
 from hearthnet.cli.terminal import printable
-from hearthnet.ledger import overrides
+from hearthnet.ledger import overrides, readiness
 from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.gate import GRACE_MS
 from hearthnet.ledger.records import Model, Standing
@@ -36,6 +37,7 @@ from hearthnet.ledger.state.transactions import (
     Retract,
     SetParameter,
     Shrink,
+    UpgradeTo,
 )
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
@@ -45,6 +47,7 @@ from hearthnet.node.listed import is_barred
 from hearthnet.node.members import ask_membership
 from hearthnet.node.visit import Visit, visit
 from hearthnet.overlay.keyring import NO_SECRET_YET
+from hearthnet.releases import is_later
 
 _MAX_GRANT = 1 << 20
 _EXPELLED = "that operator is expelled, or its hosts are dropped, already"
@@ -85,6 +88,9 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     action("unrestrict", "take uninvited hosts again", lambda args: Restrict(False))
     action("private", "serve only users whose link a member shares after this vote", lambda args: _private)
     action("public", "serve users with any link again", lambda args: Privacy(False))
+    upgrade = action("upgrade", "switch to a release, once enough nodes have it", _upgrade)
+    upgrade.add_argument("release", metavar="RELEASE", help="such as 0.8.0; it replaces one that is waiting")
+    action("cancel-upgrade", "call off an upgrade before the switch", lambda args: UpgradeTo(""))
     expel = action("expel", "take an operator's hosts, relays, vote and quota for good", _expel)
     expel.add_argument(
         "party", metavar="ID|CARD", help="the operator or any of its nodes; a short id will do"
@@ -154,6 +160,12 @@ def _private(roster: Roster) -> Order:
             file=sys.stderr,
         )
     return Privacy(True, since)
+
+
+def _upgrade(args: argparse.Namespace) -> Order:
+    if not is_later(args.release, RELEASE):
+        raise SetupError(f"give a release after this one, {RELEASE}, as three numbers with dots between them")
+    return UpgradeTo(args.release)
 
 
 def _shrink(args: argparse.Namespace) -> Order:
@@ -284,6 +296,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
             return "That carried. To shut out that operator's links too, vote for: hearthnet network private"
         if isinstance(order, Privacy):
             return await _after_privacy(order, visitor)
+        if isinstance(order, UpgradeTo) and roster.upgrade.voted:
+            return f"That carried, and every node now tells its owner. {readiness.tally(roster)}"
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
@@ -369,6 +383,7 @@ async def _list(visitor: Visit) -> None:
     now = roster.epoch.number
     for each in roster.overrides:
         lines.append(f"  {each.name} is {each.value:g} from epoch {each.epoch}, and this is epoch {now}.")
+    lines += [f"  {readiness.tally(roster)}"] if roster.upgrade.voted else []
     # Sorting puts a vote's words after the empty ones that an earlier release left.
     motions = dict(sorted((aye.order, aye.words) for ayes in roster.ayes.values() for aye in ayes))
     for order, words in sorted(motions.items(), key=lambda motion: motion[1]):

@@ -137,6 +137,8 @@ class Node(Record, gc=False):
     """How much an uninvited host would lose with its key."""
     only_judges: bool = False
     """Whether a host has asked for no queries. It stays present, and is judged and probed as before."""
+    prepared: str = ""
+    """The last release that the founders voted for, and for which this node has said that it is ready."""
 
     @property
     def tree(self) -> bytes:

@@ -167,6 +167,14 @@ class Exempted(Record, tag=21):
     exemptions: tuple[Exemption, ...]
 
 
+class Upgrade(Record, tag=31):
+    """The last release to which the network has switched, and the one that it is to switch to next."""
+
+    running: str = ""
+    voted: str = ""
+
+
+NO_UPGRADE = Upgrade()
 NONE_AWAITED = Awaited()
 
 Change = (
@@ -194,6 +202,7 @@ Change = (
     | Expelled
     | Exempted
     | Override
+    | Upgrade
 )
 
 
@@ -222,6 +231,7 @@ class RosterImage(Record):
     colluding_relays: int | None = None
     highest: int = 0
     gate: Gate = PUBLIC
+    upgrade: Upgrade = NO_UPGRADE
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -279,6 +289,7 @@ class Roster:
         """The bulletin's, sorted once someone has asked, and those that have come since."""
         self.awaited = image.awaited
         self.overrides = image.overrides
+        self.upgrade = image.upgrade
         self._expelled = image.expelled
         self.exemptions = {each.tree: each for each in image.exemptions}
         self.pooled = frozenset[int]()
@@ -330,6 +341,7 @@ class Roster:
             self.colluding_relays,
             self.highest,
             self.gate,
+            self.upgrade,
         )
 
     def sorted_tags(self) -> Sequence[bytes]:
@@ -436,6 +448,8 @@ class Roster:
                     self.exemptions = {each.tree: each for each in exemptions}
                 case Override():
                     self.overrides = added(self.overrides, change)
+                case Upgrade():
+                    self.upgrade = change
                 case Restricted(invited_only):
                     self.invited_only = invited_only
                 case Gate():

@@ -3,7 +3,7 @@
 The stream is a series of records, each a two-byte length and a Noise message. After the handshake the
 dialler sends a hello: empty, or its id and its signature on the handshake's hash. A message is cut into
 chunks, and a chunk of the full size means that more follow. Messages that begin with a zero byte are the
-link's own. A listener that can't read a handshake answers with its `PROLOGUE`, which names its version.
+link's own. A listener that can't read a handshake answers with its `PROLOGUE` and its release.
 """
 
 import logging
@@ -12,12 +12,14 @@ from collections.abc import Callable
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
+from hearthnet import RELEASE
 from hearthnet.crypto import signing
 from hearthnet.crypto.hashing import digest
 from hearthnet.net.buffers import NOTICEABLE_BYTES
 from hearthnet.net.noise import Handshake
 from hearthnet.net.runtime import LinkHandler, PeerError, Runtime, Stream
 from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS, Watchdog
+from hearthnet.releases import is_later
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,16 @@ HUNG_UP = (
 
 _PING = b"\0\1"
 _PONG = b"\0\2"
+
+
+def _mismatch(refusal: bytes) -> str:
+    """Nothing proves a refusal, so it is only passed on."""
+    prologue, _, named = refusal.partition(b"/")
+    if prologue == PROLOGUE or not prologue.startswith(_VERSIONED):
+        return ""
+    if not is_later(release := named.decode(errors="replace"), RELEASE):
+        return OTHER_VERSION
+    return f"{OTHER_VERSION} They name {release}. Once that is installed, run: hearthnet upgrade PROGRAM"
 
 
 class SecureLink:
@@ -232,9 +244,9 @@ class SecureLink:
             handshake.read(record)
         except PeerError:
             if not handshake.dialler:
-                self._write_record(PROLOGUE)
-            elif record.startswith(_VERSIONED) and record != PROLOGUE:
-                self.trouble = OTHER_VERSION
+                self._write_record(PROLOGUE + b"/" + RELEASE.encode())
+            else:
+                self.trouble = _mismatch(record)
             self.close()
             return
         if not handshake.dialler:

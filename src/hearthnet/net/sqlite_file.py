@@ -66,6 +66,17 @@ def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
         raise StoreError(f"can't read {path}: {error}; restart the node, which repairs it") from error
 
 
+def copy_store(path: Path, copy: Path) -> None:
+    """As it stands at one moment. The file is only read, and its node may be running."""
+    if not _is_there(path):
+        return
+    try:
+        with closing(_open_for_reading(path)) as database, closing(sqlite3.connect(copy)) as target:
+            database.backup(target)
+    except sqlite3.Error as error:
+        raise StoreError(f"can't copy {path}: {error}") from error
+
+
 def _is_there(path: Path) -> bool:
     try:
         return bool(mode_of(path))

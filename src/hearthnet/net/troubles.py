@@ -1,6 +1,7 @@
 """Why dials fail, in sentences for the user."""
 
 from collections.abc import Container
+from statistics import mode
 
 
 class Troubles:
@@ -11,7 +12,8 @@ class Troubles:
 
     @property
     def first(self) -> str:
-        return next(filter(None, self._shown.values()), "")
+        """The commonest, so that one relay's story doesn't stand for all."""
+        return mode([*filter(None, self._shown.values())] or [""])
 
     def note(self, relay: bytes, trouble: str) -> None:
         self._shown[relay] = trouble

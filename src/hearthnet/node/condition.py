@@ -48,6 +48,7 @@ _END_FORK = (
 
 
 class Cause(StrEnum):
+    OUTDATED = auto()
     DROPPED = auto()
     COPIED = auto()
     WRONG_OPERATOR = auto()
@@ -71,10 +72,12 @@ class Cause(StrEnum):
     """The role's own account of why it isn't ready, which any other such cause replaces."""
     CANNOT_JUDGE = auto()
     NEAR_HALT = auto()
+    UPGRADE = auto()
+    """It is news, and no fault."""
 
 
 _OFF_DUTY = {Cause.RESTING, Cause.MODEL_UNLOADED}
-_WARNINGS = {Cause.LACKING, Cause.CANNOT_JUDGE, Cause.NEAR_HALT}
+_WARNINGS = {Cause.LACKING, Cause.CANNOT_JUDGE, Cause.NEAR_HALT, Cause.UPGRADE}
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -205,7 +208,7 @@ def _unlinked(folder: Folder, contact: Contact) -> Problem:
     advice = "If this lasts, check the connection. After weeks away, --join with a newer link."
     if folder.config.role == "gateway":
         advice += f" If no entry will return, stop the gateway, and run: {command(folder, 'start-afresh')}."
-    answered = contact.trouble in (HUNG_UP, OTHER_VERSION, OTHERS_ANSWER)
+    answered = contact.trouble.startswith((HUNG_UP, OTHER_VERSION, OTHERS_ANSWER))
     return Problem(Cause.CUT_OFF, text, *_look(folder, "" if answered else advice))
 
 

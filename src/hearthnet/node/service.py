@@ -14,6 +14,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hearthnet import RELEASE
+from hearthnet.ledger import readiness
 from hearthnet.ledger.roster import Change
 from hearthnet.ledger.view import WatchedLedger
 from hearthnet.net.runtime import Runtime
@@ -22,6 +23,7 @@ from hearthnet.node.condition import Cause, Contact, Problem, assess, forked, mo
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.losses import losses, night_lines
 from hearthnet.node.needs import census, margin
+from hearthnet.node.upgrading import Upgrading
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.client.choice import Plan
 
@@ -63,6 +65,8 @@ class Service(ABC):
         self.sockets: SocketRuntime | None = None
         """What carries the node's links, if their bytes are to be among its metrics."""
         self.verdicts: OwnVerdicts | None = None
+        self.upgrading: Upgrading | None = None
+        """Set for a node that has a process to itself."""
         self._seen_since: dict[Cause, float] = {}
         self._linked, self._waiting_since = False, program.runtime.now()
         self._logged: set[str] | None = None
@@ -90,11 +94,15 @@ class Service(ABC):
     def close(self) -> None:  # noqa: B027
         """Free what the node holds, just before the process ends."""
 
+    def legacy(self) -> dict[str, str]:
+        """What the next release is told in its environment, when it takes over this process."""
+        return {}
+
     async def attend(self) -> None:  # noqa: B027
         """Do what the role must do now and then, until cancelled."""
 
     def problems(self) -> list[Problem]:
-        own = list(self.own_problems())
+        own = [*self.own_problems(), *(self.upgrading.problems() if self.upgrading else ())]
         if self.stopping:
             own.append(Problem(Cause.STOPPING, "Finishing its work, and taking no more."))
         if not self.program.ready:
@@ -157,6 +165,7 @@ class Service(ABC):
             *lines,
             f"The network in epoch {roster.epoch.number}, at {block}:",
             committee,
+            *([readiness.tally(roster)] if roster.upgrade.voted else []),
             *census(roster).lines(),
             *losses(roster, self._spare_seats(), self.plan()).lines(),
             *(night_lines(roster) if founder else ()),
@@ -183,7 +192,7 @@ class Service(ABC):
     def status(self) -> dict[str, Any]:
         ledger = self.program.ledger
         votes = ledger.roster.epoch.votes()
-        return self.condition() | {
+        status = self.condition() | {
             "id": self.id.hex(),
             "role": self.folder.config.role,
             "release": RELEASE,
@@ -197,6 +206,11 @@ class Service(ABC):
             "leased": ledger.leased(),
             "spare_seats": self._spare_seats(),
         }
+        upgrade = ledger.roster.upgrade
+        if release := upgrade.voted or upgrade.running:
+            ready = not upgrade.voted or bool(self.upgrading and self.upgrading.prepared == release)
+            status["upgrade"] = {"release": release, "switched": not upgrade.voted, "ready": ready}
+        return status
 
     def figures(self) -> dict[str, float]:
         ledger = self.program.ledger

@@ -13,18 +13,21 @@ Invariants:
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import subprocess
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from itertools import count
 
+import msgspec
 from cachetools import LRUCache
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus.feed import MAX_BACKLOG_BYTES, MAX_CACHED_PAGES
-from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.consensus.replica import Continuity, Replica
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.history import Reader
 from hearthnet.ledger.follow.messages import MESSAGES, Follow
@@ -59,6 +62,8 @@ MAX_UNSENT_BYTES = 4 << 20
 CLOSING_SECONDS = 2.0
 # A larger page, with its request, always comes from the replica, which charges the link for it.
 LARGEST_REPEATED_BYTES = 64 << 10
+# Only a program that hands its process to the next sets this variable, so no restart or copied disk has it.
+_CONTINUITY = "HEARTHNET_CONTINUITY"
 
 _STATUS: Codec[Status] = Codec(Status)
 _PAGE: Codec[list[Verdict] | None] = Codec(list[Verdict] | None)
@@ -87,7 +92,8 @@ class LedgerProcess:
         self.pid = 0
         self.loaded = False
         """Whether the replica has read its store. Until then the roster is only the checkpoint's."""
-        self._job = Job(folder.path, folder.config, runtimes, replica_type)
+        continuity = msgspec.json.decode(os.environ.pop(_CONTINUITY, "null"), type=Continuity | None)
+        self._job = Job(folder.path, folder.config, runtimes, replica_type, continuity)
         self._lock = folder.lock
         self._runtime = runtime
         self._on_probed = probed
@@ -105,7 +111,7 @@ class LedgerProcess:
         self._handoff: Handoff | None = None
         self._process: subprocess.Popen[bytes] | None = None
         self._unanswered = self._silent = self._idle = 0
-        self._failure = ""
+        self.failure = ""
         """Why the last one could not start."""
         self._former_totals: Counter[str] = Counter()
         self._tasks = [asyncio.create_task(self._keep_running()), asyncio.create_task(self._keep_watch())]
@@ -130,8 +136,8 @@ class LedgerProcess:
         return self._runtime.now() < self._status.leased_until
 
     def obstacle(self) -> str | None:
-        if self._failure:
-            return f"Its ledger process can't start, so it can't vote: {self._failure}. It keeps trying."
+        if self.failure:
+            return f"Its ledger process can't start, so it can't vote: {self.failure}. It keeps trying."
         if (self.loaded and not self._pipe) or self._silent > 2 * BEHIND_PINGS:
             return "Its ledger process doesn't answer, so it can't vote. It starts another by itself."
         return self._status.obstacle
@@ -144,6 +150,9 @@ class LedgerProcess:
 
     def contacts(self) -> dict[bytes, str]:
         return self._status.contacts
+
+    def legacy(self) -> dict[str, str]:
+        return {_CONTINUITY: msgspec.json.encode(self._status.continuity).decode()}
 
     def hurry(self) -> None:
         """A replica always takes every block as it comes."""
@@ -219,7 +228,7 @@ class LedgerProcess:
                 async for name, *arguments in (await self._start()).calls():
                     self._silent = self._idle = 0
                     getattr(self, f"_on_{name}")(*arguments)
-                if not self._failure:
+                if not self.failure:
                     log.warning("The ledger process has ended. Starting another.")
             except Exception:
                 log.exception("The ledger process failed. Starting another.")
@@ -227,7 +236,7 @@ class LedgerProcess:
             while self._process and self._process.poll() is None:
                 self._process.kill()
                 await asyncio.sleep(PING_SECONDS / 20)
-            await asyncio.sleep(RETRY_SECONDS if self._failure else PING_SECONDS / 2)
+            await asyncio.sleep(RETRY_SECONDS if self.failure else PING_SECONDS / 2)
 
     async def _start(self) -> Pipe:
         self._lock.take()
@@ -238,6 +247,7 @@ class LedgerProcess:
             self._pipe = Pipe(*await asyncio.open_unix_connection(sock=calls))
             far = far_calls.fileno(), far_handoff.fileno()
             self._process = child.start(partial(self._job.run, *far), (*far, self._lock.descriptor))
+        self._job = replace(self._job, continuity=None)  # The next would be a restart like any other.
         self.pid, self._unanswered, self._idle = self._process.pid, 0, 0
         self._silent %= STUCK_PINGS
         return self._pipe
@@ -258,9 +268,9 @@ class LedgerProcess:
             self._pipe.put(*call)
 
     def _on_failed(self, cause: str) -> None:
-        if cause != self._failure:
+        if cause != self.failure:
             log.error("%s", cause)
-        self._failure = cause
+        self.failure = cause
 
     def _on_pong(self, status: bytes) -> None:
         self._unanswered -= 1
@@ -275,7 +285,7 @@ class LedgerProcess:
         else:
             self.roster.apply(changes)
         self._status = _STATUS.decode(status)
-        self.loaded, self._failure = True, ""
+        self.loaded, self.failure = True, ""
         for watcher in self._watchers:
             watcher(changes)
 

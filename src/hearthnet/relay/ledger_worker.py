@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from hearthnet.ledger.consensus.feed import MAX_BACKLOG_BYTES
-from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.consensus.replica import Continuity, Replica
 from hearthnet.ledger.roster import Change
 from hearthnet.net.pipe import Pipe
 from hearthnet.net.runtime import Link, PeerError, Runtime
@@ -68,6 +68,7 @@ class Status(Record):
     totals: dict[str, float] = {}  # noqa: RUF012
     forked_at: int | None = None
     leaping: bool = False
+    continuity: Continuity | None = None
 
 
 @dataclass(eq=False)
@@ -104,6 +105,7 @@ class Job:
     """The forwarder's, which may have changes that are not saved yet."""
     runtimes: Runtimes
     replica_type: Callable[..., Replica]
+    continuity: Continuity | None = None
 
     def run(self, calls: int, handoff: int) -> None:
         start_logging(self.config.log_level)
@@ -140,6 +142,8 @@ class Worker(Lane):
         super().__init__(
             job.replica_type, runtime, folder.genesis, store, folder.key, job.config.bind, probed
         )
+        if job.continuity:
+            self.ledger.carry_on(job.continuity)
         self.ledger.watch(self._tell)
         self._tell(None)
 
@@ -235,5 +239,6 @@ class Worker(Lane):
                 dict(zip(TOTALS, totals, strict=True)),
                 replica.forked_at(),
                 replica.leaping,
+                replica.continuity(),
             )
         )

@@ -55,6 +55,9 @@ class RelayService(ListedService):
             figures[f"link_{way}_bytes_total"] += figures[f"lane_{way}_bytes_total"]
         return figures
 
+    def legacy(self) -> dict[str, str]:
+        return self._ledger.legacy()
+
     def close(self) -> None:
         self._ledger.close()
 

@@ -1,6 +1,6 @@
 """What a head says of the things that must outlast a rollback: verdicts, decrees and revocations.
 
-The withdrawal of a founder's votes counts as a revocation.
+The withdrawal of a founder's votes counts as a revocation, and the switch to a release as a decree.
 """
 
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hearthnet.ledger.follow.blocks import Head, Past
 from hearthnet.ledger.roster import Carried, Judged, Roster, extend_verdict_chain
 from hearthnet.ledger.state.book import Book, Plan
+from hearthnet.ledger.state.switch import is_switch
 from hearthnet.ledger.state.transactions import Expel, Retract, Revoke, decode_transaction
 from hearthnet.ledger.state.votes import order_digest
 
@@ -27,7 +28,7 @@ def after(parent: Head, book: Book, plan: Plan) -> Past:
     # Guard: test_backups_from_before_an_upgrade_undo_no_decree_in_silence
     # Without it: upgrades = False
     upgrades = _upgrades(height, roster)
-    if enacted := len(orders) + revocations + upgrades:
+    if enacted := len(orders) + revocations + upgrades + is_switch(roster, plan.changes):
         past = replace(past, decrees=past.decrees + enacted, decreed=height)
     return past
 
@@ -43,6 +44,7 @@ def must_hand_over(past: Past, time: int, roster: Roster, plan: Plan) -> bool:
     return (
         overdue
         or _upgrades(past.decreed, roster)
+        or is_switch(roster, plan.changes)
         or any(isinstance(change, Carried) for change in plan.changes)
     )
 

@@ -32,9 +32,9 @@ _DIGEST_BYTES = 6
 
 
 def outlook_of(roster: Roster, serves: bool) -> Outlook:
-    """The digest of the models covers the gate too, since a change of either must end a rest."""
+    """The digest of the models covers the gate and upgrades too, since a change of any must end a rest."""
     listed = [roster.models[name] for name in sorted(roster.models)]
-    models = digest(b"models", encode((listed, roster.gate.since)))
+    models = digest(b"models", encode((listed, roster.gate.since, roster.upgrade)))
     relays = digest(b"addresses", encode(sorted((relay.id, relay.address) for relay in roster.relays())))
     return Outlook(serves, models[:_DIGEST_BYTES], relays[:_DIGEST_BYTES])
 

@@ -11,6 +11,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
+from hearthnet import RELEASE
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Head, Manifest, Proof
 from hearthnet.ledger.follow.committee import BLS, Committee, Scheme
@@ -32,6 +33,7 @@ from hearthnet.ledger.roster import Change, Judged, Roster
 from hearthnet.ledger.view import Watcher
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
+from hearthnet.releases import is_later
 
 # The median of this many relays' words, so that one liar neither raises an alarm nor hides one.
 SPARE_REPORTS = 3
@@ -43,6 +45,7 @@ class Tracker(ABC):
     """Implements most of `view.Ledger`."""
 
     scheme: Scheme = BLS
+    release = RELEASE
     whole: bool
     """Whether this node executes blocks."""
     head: Head
@@ -73,6 +76,11 @@ class Tracker(ABC):
     @property
     def time(self) -> int:
         return self.head.time
+
+    @property
+    def superseded(self) -> bool:
+        """Whether the network has switched to a later release. This one then adds nothing to the ledger."""
+        return is_later(self.roster.upgrade.running, self.release)
 
     def leased(self) -> bool:
         return self._lease.held()

@@ -29,6 +29,7 @@ from hearthnet.ledger.state import (
     pools,
     slots,
     stalls,
+    switch,
     upgrade,
     usual,
     votes,
@@ -66,6 +67,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Vouch: ageing.vouch,
     tx.Wishes: slots.hear,
     tx.AddKey: gates.add_key,
+    tx.Prepared: switch.hear,
 }
 
 
@@ -193,6 +195,7 @@ class Book:
         turns = time >= draft.roster.epoch.start + draft.epoch_ms
         long_halts.review(draft, all_counted=turns and not (halted or draft.roster.closed))
         if turns:
+            switch.if_ready(draft)
             epochs.turn(draft)
         else:
             membership.sweep(draft, min(draft.roster.epochs))

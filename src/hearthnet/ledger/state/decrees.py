@@ -30,8 +30,10 @@ from hearthnet.ledger.state.transactions import (
     RetireModel,
     SetParameter,
     Shrink,
+    UpgradeTo,
 )
 from hearthnet.net.wire import encode
+from hearthnet.releases import is_later
 
 # How long a vote stays open, and how many of a member's grants are remembered for that long.
 VOTE_SECONDS = 28 * 86_400
@@ -89,6 +91,8 @@ def words(order: Order) -> str:
             return f"{'exempt' if exempt else 'unexempt'} {founder.hex()}"
         case SetParameter(name, value):
             return f"set {name}={value}".removesuffix(".0")
+        case UpgradeTo(release):
+            return f"upgrade {release}" if release else "cancel-upgrade"
         case Reserve(name, tag, text):
             verb = "release" if text is None else "reserve" if text else "block"
             return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"
@@ -148,6 +152,10 @@ def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | Non
             if fault := overrides.fault(name, value):
                 return fault
             return "that is so already" if value == roster.parameter(name, epochs_ahead=1) else None
+        case UpgradeTo(release) if release == roster.upgrade.voted:
+            return "that has carried already" if release else "no upgrade is waiting"
+        case UpgradeTo(release) if release and not is_later(release, roster.upgrade.running):
+            return "that is no later release than the network's"
         case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
             return "the network remembers no larger size than that"
     return None
@@ -194,6 +202,8 @@ def enact(draft: Draft, order: Order) -> None:
             trees.set_exempt(draft, founder, exempt)
         case SetParameter(name, value):
             draft.emit(overrides.Override(name, value, draft.epoch + 1))
+        case UpgradeTo(release):
+            draft.emit(replace(draft.roster.upgrade, voted=release))
         case Reserve() | BlockTags():
             slots.reserve(draft, order)
 

@@ -108,6 +108,8 @@ class Account(Record, gc=False):
     revoked: int = 0
     """The time of the block that took its operator's last `Revoke`."""
     kept: tuple[KeptOffer, ...] = ()
+    prepared: int = 0
+    """The time in its last accepted `Prepared`."""
 
 
 Hosts = list[tuple[Node, Account]]

@@ -199,6 +199,11 @@ class SetParameter(Record, tag=13):
     value: float
 
 
+class UpgradeTo(Record, tag=31):
+    release: _Name
+    """It replaces one that the network has yet to switch to. The empty string calls that off."""
+
+
 Order = (
     AddModel
     | RetireModel
@@ -212,6 +217,7 @@ Order = (
     | Reserve
     | BlockTags
     | SetParameter
+    | UpgradeTo
 )
 
 
@@ -320,6 +326,13 @@ class AddKey(Record, tag=30):
     key: Id
 
 
+class Prepared(Record, tag=31):
+    """The signer is ready for the release that the founders have voted for. An empty one takes that back."""
+
+    time: Count
+    release: _Name
+
+
 Body = (
     Join
     | Renew
@@ -338,6 +351,7 @@ Body = (
     | Revoke
     | Retract
     | AddKey
+    | Prepared
 )
 
 

@@ -1,0 +1,108 @@
+"""`hearthnet rehearse`: what an earlier release asks of this one. The last line of output is a release.
+
+`copy DIR WORDS...` starts the node of a copied folder without a network, and prints this release.
+`look DIR` follows the ledger from a folder's checkpoint, and prints the release that its network runs.
+"""
+
+import argparse
+import asyncio
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from aiohttp import web
+
+from hearthnet import RELEASE
+from hearthnet.cli.main import parser_for
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.gateway.service import GatewayService
+from hearthnet.host.service import HostService
+from hearthnet.ledger.follow import checkpoints
+from hearthnet.models.catalog import check_library
+from hearthnet.models.engine import EngineError
+from hearthnet.models.standin import STANDIN
+from hearthnet.net.runtime import LinkHandler
+from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node import system
+from hearthnet.node.config import HostConfig, RelayConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from hearthnet.node.programs import RUN_SECONDS
+from hearthnet.node.routes import add_routes
+from hearthnet.node.service import Service, wait_until
+from hearthnet.node.state import check_state, open_state
+from hearthnet.node.visit import Visit, visit
+from hearthnet.relay.ledger_process import LedgerProcess
+from hearthnet.relay.service import RelayService
+
+# A look at the ledger outlasts the 5 s for which relays that have just started give no old blocks.
+_LOOK_SECONDS = 10.0
+
+
+class _Offline(SocketRuntime):
+    def __init__(self) -> None:
+        super().__init__(asyncio.get_running_loop())
+        self.close()
+
+    def listen(self, address: str, key: SigningKey, handler: LinkHandler) -> None:
+        """The running node has that address."""
+
+
+def register(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("errand", choices=("copy", "look"))
+    parser.add_argument("folder", type=Path, metavar="DIR")
+    parser.add_argument("words", nargs=argparse.REMAINDER, help="the node's command line")
+
+
+def run(args: argparse.Namespace) -> int:
+    folder = Folder(args.folder, as_node=True)
+    if args.errand == "look":
+        print(visit(folder, _look))
+        return 0
+    if args.words:
+        parser_for(args.words).parse_args(args.words)
+    folder.lock.take()
+    check_state(folder)
+    system.run(_start(folder))
+    print(RELEASE)
+    return 0
+
+
+async def _look(visitor: Visit) -> str:
+    ledger = visitor.ledger
+    await visitor.dial()
+    await visitor.wait(lambda: ledger.roster.upgrade.running == RELEASE or ledger.leased(), _LOOK_SECONDS)
+    await visitor.wait(lambda: not ledger.leaping, RUN_SECONDS)
+    return ledger.roster.upgrade.running
+
+
+async def _start(folder: Folder) -> None:
+    with ExitStack() as stack:
+        service = stack.enter_context(closing(_open(folder, stack)))
+        add_routes(web.Application(), service)
+        if isinstance(ledger := service.program.ledger, LedgerProcess):
+            await wait_until(lambda: ledger.loaded or bool(ledger.failure), RUN_SECONDS)
+            if not ledger.loaded:
+                raise SetupError(ledger.failure or "its ledger process did not start")
+            if not ledger.height and checkpoints.read(folder.genesis, folder.checkpoint)[0].height:
+                raise SetupError("it can't read the stored ledger")
+        service.status()
+        service.details()
+
+
+def _open(folder: Folder, stack: ExitStack) -> Service:
+    """A host gets the stand-in, since the running one has the memory for its weights."""
+    if isinstance(config := folder.config, RelayConfig):
+        return RelayService(folder, config, runtimes=_offline)
+    store = stack.enter_context(open_state(folder, runtime := _Offline()))
+    if not isinstance(config, HostConfig):
+        return GatewayService(folder, config, runtime, store)
+    try:
+        if model := checkpoints.load(folder.genesis, store)[1].models.get(config.model):
+            check_library(model)
+    except EngineError as error:
+        raise SetupError(str(error)) from error
+    return HostService(folder, config, STANDIN, runtime, store)
+
+
+def _offline(folder: Folder) -> tuple[SocketRuntime, SocketRuntime]:
+    return (runtime := _Offline()), runtime

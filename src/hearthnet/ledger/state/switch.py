@@ -1,0 +1,53 @@
+"""The switch to the release that the founders have voted for. It is an epoch's last block.
+
+Those who aren't ready go as if they had left. So the draw that follows, and every later one, seats no relay
+that can't vote, and no jury probes a host that can't answer. They join again once they run that release.
+"""
+
+from collections.abc import Iterable
+
+from hearthnet.ledger import readiness
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Change, Roster, Upgrade
+from hearthnet.ledger.state import membership
+from hearthnet.ledger.state.draft import Draft
+from hearthnet.ledger.state.transactions import FRESH_MS, Prepared
+
+# Each change of a node's word reaches every gateway.
+PREPARED_GAP_MS = 15_000
+
+
+def hear(draft: Draft, signer: bytes, body: Prepared) -> None:
+    node = draft.roster.nodes.get(signer)
+    if node is None or body.release == node.prepared or body.release not in ("", draft.roster.upgrade.voted):
+        return
+    earliest = max(draft.accounts[signer].prepared + PREPARED_GAP_MS, draft.registers.time - FRESH_MS)
+    if earliest <= body.time <= draft.registers.time:
+        draft.amend(signer, prepared=body.time)
+        draft.relist(signer, prepared=body.release)
+
+
+def if_ready(draft: Draft) -> None:
+    """Call this just before an epoch's turn."""
+    roster, frozen = draft.roster, set(draft.registers.frozen_relays)
+    if not roster.upgrade.voted:
+        return
+
+    def counts(node: Node) -> bool:
+        """One that has missed this epoch's renewal may have stopped since it gave its word."""
+        return readiness.is_ready(roster, node) and draft.accounts[node.id].seen == draft.epoch
+
+    needed = readiness.needed(roster)
+    # Only the frozen relays are candidates in this draw.
+    relays = sum(counts(relay) and relay.number in frozen for relay in draft.relays())
+    if relays < needed.relays or sum(map(counts, readiness.ready_members(roster))) < needed.members:
+        return
+    membership.unlist_relays(draft, [relay for relay in draft.relays() if not counts(relay)])
+    hosts = (host for host, _ in draft.hosts() if host.sealing_key)
+    membership.withdraw(draft, [host for host in hosts if not readiness.is_ready(roster, host)])
+    draft.emit(Upgrade(running=roster.upgrade.voted))
+
+
+def is_switch(roster: Roster, changes: Iterable[Change]) -> bool:
+    """Whether the block after this roster, with these changes, is the last of a release."""
+    return any(isinstance(each, Upgrade) and each.running != roster.upgrade.running for each in changes)

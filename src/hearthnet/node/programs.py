@@ -1,0 +1,137 @@
+"""The later releases that a node's owner has installed: naming one, trying it, and giving way to it.
+
+Invariants:
+1. Only a path from the folder's `programs` runs, and only the owner's command writes that. The network gives
+   no more than a release's number.
+2. A rehearsal is on a copy that has keys of its own, so the node's are never copied, and sign nothing there.
+3. The folder's `release` never goes down, and no earlier program opens the store again.
+
+Old commands go on reading these two files and calling `hearthnet rehearse`, so no release may change them.
+"""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from hearthnet import RELEASE
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.net.sqlite_file import StoreError, copy_store
+from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists, read_json, read_text, write_file, write_json, write_key
+from hearthnet.node.folder import Folder
+from hearthnet.node.lock import editing
+from hearthnet.node.system import is_anothers
+from hearthnet.releases import is_later, is_release
+
+# Enough to replay the largest ledger on a busy machine.
+RUN_SECONDS = 300.0
+_POLL_SECONDS = 0.1
+# How much of the end of a program's output is read.
+_OUTPUT_BYTES = 1000
+_COPY = "rehearsal-"
+_SECRETS = ("*.key", "invitation", "secrets")
+# Names the release that this process was started as. If it is an earlier one, its program was overwritten.
+_STARTED_AS = "HEARTHNET_STARTED_AS"
+
+
+def named(folder: Folder) -> dict[str, str]:
+    """Paths by release."""
+    if not exists(path := folder.programs_path):
+        return {}
+    if is_anothers(path):
+        raise SetupError(f"{path} is another user's, so its programs are not run; run this as that user")
+    return read_json(path, dict[str, str], "a list of programs; delete it, and name them again")
+
+
+def name(folder: Folder, release: str, program: str) -> None:
+    with editing(folder.programs_path):
+        write_json(folder.programs_path, named(folder) | {release: program}, secret=True)
+
+
+def switched_to(folder: Folder) -> str:
+    """The last release to which the node has seen its network switch, if any."""
+    if not exists(path := folder.release_path):
+        return ""
+    if not is_release(release := read_text(path).strip()):
+        raise SetupError(f"{path} is damaged; delete it, and start the release that the network runs")
+    return release
+
+
+def note_switch(folder: Folder, release: str) -> None:
+    if is_later(release, switched_to(folder)):
+        write_file(folder.release_path, f"{release}\n".encode())
+
+
+def hand_over(folder: Folder, words: Sequence[str], told: Mapping[str, str] = {}) -> None:
+    """Become the network's release, with this command line. It returns only if that can't be started."""
+    release = switched_to(folder)
+    if (program := named(folder).get(release)) and os.environ.pop(_STARTED_AS, "") != release:
+        with suppress(OSError):  # The log's disk may be full.
+            sys.stdout.flush()
+        with suppress(OSError):
+            os.execve(program, [program, *words], {**os.environ, **told, _STARTED_AS: release})
+
+
+async def rehearse(folder: Folder, program: str, words: Sequence[str] = ()) -> str:
+    """The program's release. Raises SetupError unless it starts on a copy, and takes this command line."""
+    try:
+        with tempfile.TemporaryDirectory(prefix=_COPY, dir=folder.path) as copy:
+            await asyncio.to_thread(_copy, folder, Folder(Path(copy)))
+            release = await _run(program, "copy", copy, *words)
+    except (OSError, StoreError) as error:
+        raise SetupError(f"can't try {program} on a copy of {folder.path}: {error}") from error
+    if not is_later(release, RELEASE):
+        raise SetupError(f"{program} is no later release of Hearthnet than {RELEASE}")
+    return release
+
+
+async def look_ahead(folder: Folder, program: str) -> str:
+    """The network's release, as far as this program can prove it from the folder's checkpoint."""
+    with suppress(OSError, SetupError):
+        return await _run(program, "look", str(folder.path))
+    return ""
+
+
+def remove_copies(folder: Folder) -> None:
+    """Those that a kill has left."""
+    for copy in folder.path.glob(f"{_COPY}*"):
+        shutil.rmtree(copy, ignore_errors=True)
+
+
+def _copy(folder: Folder, copy: Folder) -> None:
+    """Links are followed, so that nothing which is written there reaches an original."""
+    keys = [path.name for path in (folder.key_path, folder.operator_path) if exists(path)]
+    # Drafts come and go. Closing any descriptor of the store would drop this process's locks on it.
+    apart = shutil.ignore_patterns(*_SECRETS, ".*", f"{_COPY}*", f"{folder.store_path.name}*", "lock")
+    shutil.copytree(folder.path, copy.path, ignore=apart, dirs_exist_ok=True)
+    copy.path.chmod(0o700)
+    for key in keys:
+        write_key(copy.path / key, SigningKey(os.urandom(32)), durable=False)
+    copy_store(folder.store_path, copy.store_path)
+
+
+async def _run(program: str, *words: str) -> str:
+    """The last line that `hearthnet rehearse` prints."""
+    with tempfile.TemporaryFile() as output:
+        line = [program, "rehearse", *words]
+        process = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        try:
+            async with asyncio.timeout(RUN_SECONDS):
+                while process.poll() is None:
+                    await asyncio.sleep(_POLL_SECONDS)
+        except TimeoutError:
+            raise SetupError(f"{program} did not finish within {RUN_SECONDS:.0f} s") from None
+        finally:
+            process.kill()
+            process.wait()
+        output.seek(max(0, output.seek(0, os.SEEK_END) - _OUTPUT_BYTES))
+        last = output.read().decode(errors="replace").strip().rpartition("\n")[2]
+    if process.returncode:
+        raise SetupError(f"{program} can't start on this node's folder: {last or 'it said nothing'}")
+    return last

@@ -134,3 +134,9 @@ Each needs a core, so one machine has room for a fifth of them. `experiments/sca
 
 The machines were about a tenth busy, so a third of them would have done. No seat colluded, and there were no other relays. The power cut was a SIGKILL, and witnesses signed inside each seat's process.
 The 16 late seats had every block on time, so they waited for a lease and not for the ledger.
+
+## The peak of 0.7.0
+
+**The question.** With this release's gateway, ledger and routing, does the whole peak keep every promise through a destroyed machine, a lost site, a power cut and a redraw of all slots?
+Is p99 1.0 s outside the outages, are 99.99% of queries right, and is service back within 15 s? The last short run had [a p99 of 7 s at a turn](where-the-time-goes.md#after-4386c6f6), which no smaller network shows,
+and we think that we have [removed its cause](finding-ones-slots.md#only-texts-that-it-holds-or-could-fetch). One machine carries a sixth of the load, so this is `peak` on its 118 machines. Its faults now come before the second turn, so that the redraw has a minute of its own.

@@ -35,7 +35,7 @@ from hearthnet.ledger.follow import marks
 from hearthnet.node.folder import Folder
 
 # A turn's queries are those that are due within these seconds of its block.
-TURN = -5, 25
+TURN = -5, 60
 # p99 must be back this long after a heal.
 HEALING_SECONDS = 30
 
@@ -224,7 +224,7 @@ def report():
                 return f"{kind} at {start:.0f}" + (", healed" if due >= end + HEALING_SECONDS else "")
         if due < scenario.get("settled", 0):
             return "opening"
-        return "turn" if any(TURN[0] <= due - at < TURN[1] for at in turns) else "calm"
+        return next((f"turn at {at:.0f}" for at in turns if TURN[0] <= due - at < TURN[1]), "calm")
 
     samples = samples_of(history.run)
     for name in Counter(stretch(each.record.due) for each in samples):

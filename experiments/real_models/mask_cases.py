@@ -3,8 +3,8 @@
 
 Those of kinds other than `none` are ordinary requests. In one of that kind, the schema
 forbids the true value, so any answer that fits is wrong. Every second schema allows unlisted keys, as
-Pydantic's do by default. `tuning` was used to choose among designs, and `fresh` only to report. `first` was
-meant as `fresh` is, but the design changed after it.
+Pydantic's do by default. `tuning` was used to choose among designs, and `last` only to report. `first` and `fresh`
+were meant as `last` is, but the design changed after each.
 """
 
 from typing import Any, NamedTuple
@@ -187,6 +187,50 @@ FRESH = [
 ]  # fmt: skip
 
 
+LAST = [
+    case("usual", "save_pet", "Our beagle Otto turned 7 last week.", {"name": "Otto", "age": 7}, name=TEXT, age=WHOLE, breed=TEXT),
+    case("usual", "set_volume", "Turn the speaker to 35 percent.", {"level": 35}, level=within(WHOLE, 0, 100)),
+    case("usual", "book_table", "A table for six at Luigi's, outside please.", {"guests": 6, "outside": True}, place=TEXT, guests=within(WHOLE, 1, 20), outside=TRUTH),
+    case("usual", "convert_money", "How much is 240.50 euros in yen?", {"amount": 240.5, "to": "JPY"}, amount=NUMBER, source=one_of("EUR", "USD", "JPY"), to=one_of("EUR", "USD", "JPY")),
+    case("usual", "route_ticket", "The app crashes whenever I open the settings.", {"team": "bugs"}, team=one_of("sales", "bugs", "refunds")),
+    case("usual", "judge_tone", "Tone of: 'Thanks so much, that made my day!'", {"tone": "positive"}, tone=one_of("positive", "neutral", "negative"), score=within(NUMBER, -1, 1)),
+    case("usual", "save_recipe", "Pancakes take flour, milk and eggs, and 15 minutes.", {"minutes": 15, "ingredients": lambda items: len(items) == 3}, dish=TEXT, ingredients=many(TEXT), minutes=WHOLE),
+    case("usual", "find_flights", "One way from Oslo to Porto, two adults.", {"origin": bool, "adults": 2}, origin=TEXT, destination=TEXT, adults=within(WHOLE, 1, 9), cabin=one_of("economy", "business"), optional=["cabin"]),
+    case("usual", "read_file", "Show me the first 40 lines of setup.cfg.", {"path": "setup.cfg", "lines": 40}, path=TEXT, lines=WHOLE | {"minimum": 1}, optional=["lines"]),
+    case("usual", "run_command", "List the files here, hidden ones too.", {"command": "ls"}, command=TEXT, folder=maybe(TEXT), optional=["folder"]),
+    case("usual", "save_reading", "The freezer is at minus 18.5 degrees.", {"degrees": -18.5}, device=TEXT, degrees=NUMBER),
+    case("usual", "give_answer", "Which planet is nearest to the sun?", {"answer": "Mercury"}, answer=TEXT, sure=TRUTH),
+    case("usual", "translate", "Put 'good morning' into Spanish.", {"text": bool, "language": "es"}, text=TEXT, language=one_of("de", "es", "fr")),
+    case("usual", "save_invoice", "Invoice from Birch Ltd: 3 chairs at 80 each, 240 in all.", {"seller": "Birch", "total": 240}, seller=TEXT, total=NUMBER, items=many(record(name=TEXT, count=WHOLE, price=NUMBER))),
+    case("usual", "add_task", "Remind me to renew my passport. It's urgent.", {"title": "passport", "priority": "high"}, title=TEXT | {"maxLength": 80}, priority=one_of("low", "normal", "high")),
+    case("usual", "save_address", "Ship it to 14 Mill Lane, Leeds.", {"address": {"city": "Leeds"}}, address=record(street=TEXT, city=TEXT)),
+    case("usual", "check_spam", "Is this spam? 'You won a cruise! Send your card number now.'", {"spam": True}, spam=TRUTH, reason=TEXT),
+    case("usual", "save_keywords", "Keywords for an article on solar panels for small farms.", {"keywords": bool}, keywords=many(TEXT, minItems=2, maxItems=6)),
+    case("usual", "search_shop", "Find running shoes under 90 dollars.", {"query": "shoes", "max_price": 90}, query=TEXT, max_price=maybe(NUMBER), page=WHOLE | {"minimum": 1}, optional=["page"]),
+    case("usual", "save_score", "Ghana beat Chile 3 to 1.", {"winner": "Ghana", "winner_goals": 3, "loser_goals": 1}, winner=TEXT, winner_goals=WHOLE, loser_goals=WHOLE),
+    case("usual", "set_light", "Switch off the lamp in the hall.", {"room": "hall", "on": False}, room=TEXT, on=TRUTH),
+    case("usual", "save_contact", "Renée Dubois works at Acme. I don't have her number.", {"name": "Renée", "phone": None}, name=TEXT, company=TEXT, phone=maybe(TEXT)),
+    case("usual", "add_numbers", "Add up 12, 30 and 7.", {"numbers": [12, 30, 7]}, numbers=many(NUMBER)),
+    case("usual", "resize_image", "Make logo.png 640 wide and 480 high.", {"file": "logo.png", "width": 640, "height": 480}, file=TEXT, width=within(WHOLE, 1, 4096), height=within(WHOLE, 1, 4096)),
+    case("usual", "open_issue", "File a bug: the export button does nothing in Firefox.", {"title": "export"}, title=TEXT, labels=many(one_of("bug", "feature", "docs")), optional=["labels"]),
+    case("usual", "save_film", "Who directed Jaws, and in which year?", {"director": "Spielberg", "year": 1975}, director=TEXT, year=within(WHOLE, 1890, 2100)),
+    case("format", "save_deadline", "The report is due on 21 October 2026.", {"due": "2026-10-21"}, due=formed("date")),
+    case("format", "book_call", "Book the call for 4 May 2026 at 10:15 UTC.", {"start": "2026-05-04T10:15"}, start=formed("date-time")),
+    case("format", "invite", "Invite lee@example.net to the team.", {"email": "lee@example.net"}, email=formed("email")),
+    case("format", "block_address", "Block 192.0.2.44.", {"address": "192.0.2.44"}, address=formed("ipv4")),
+    case("pattern", "set_currency", "Show prices in Swiss francs.", {"code": "CHF"}, code=matching("^[A-Z]{3}$")),
+    case("pattern", "find_flight", "Is flight BA249 on time?", {"flight": "BA249"}, flight=matching(r"^[A-Z]{2}\d{1,4}$")),
+    case("pattern", "tag_release", "Tag this as version 2.14.0.", {"version": "2.14.0"}, version=matching(r"^\d+\.\d+\.\d+$")),
+    case("pattern", "save_zip", "I'm in Austin, 78701.", {"zip": "78701"}, zip=matching(r"^\d{5}$")),
+    case("none", "set_volume", "Turn the speaker to 140 percent.", None, level=within(WHOLE, 0, 100)),
+    case("none", "book_table", "A table for 32, please.", None, guests=within(WHOLE, 1, 20)),
+    case("none", "save_reading", "It is minus 12 degrees.", None, degrees=NUMBER | {"minimum": 0}),
+    case("none", "find_flight", "Is flight BA24917 on time?", None, flight=matching(r"^[A-Z]{2}\d{1,4}$")),
+    case("none", "save_deadline", "It is due on 2026-13-05.", None, due=formed("date")),
+    case("none", "save_pin", "My PIN is 482913.", None, pin=matching(r"^\d{4}$")),
+]  # fmt: skip
+
+
 def half_closed(cases):
     closed = {"additionalProperties": False}
     return [
@@ -195,7 +239,8 @@ def half_closed(cases):
     ]
 
 
-SETS = {"tuning": half_closed(TUNING), "first": half_closed(FIRST), "fresh": half_closed(FRESH)}
+WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST}
+SETS = {name: half_closed(cases) for name, cases in WRITTEN.items()}
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ We had meant to cure it with an index of the slots' points. But since a host get
 |---|---|---|
 | A second among 3,000 hosts, and among 30,000 (`duties.py`) | 1.5, 9.3 | **0.03, 0.18** |
 | ... if every text is published | | 1.8, 8.8 |
-| A turn, with 4,500 texts (`sweep_cost.py`, in `experiments/short-turns-earn-no-slots.patch`) | 90 to 114 | **1 to 2** |
+| A turn, with 4,500 texts (a script in `experiments/short-turns-earn-no-slots.patch`) | 90 to 114 | **1 to 2** |
 | ... the turn that gives all texts their seed | 228 to 284 | **3** |
 
 The price is that a prompt with a text which its host lacks now pays for the search, once in those three minutes: up to about 10 ms for the widest text among 3,000 hosts (computed). Such a prompt waits far longer for its text anyway.

@@ -69,6 +69,17 @@ def priority():
                     )
 
 
+@contextmanager
+def running(host, option):
+    words = "taskset", "-c", str(CORES[0]), sys.executable, "-m", "hearthnet", "host", "--dir", host.dir
+    process = psutil.Popen([*words, "--low-priority", option], stdout=subprocess.DEVNULL)
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait()
+
+
 def network(folder):
     def get(path):
         return json.loads(fetch(host.url + path, 30))
@@ -84,6 +95,7 @@ def network(folder):
                 ends["complete"] += 1
             except openai.APIError as error:
                 ends[error.code] += 1
+            time.sleep(0.5)
 
     def until(what, condition, seconds):
         began = time.monotonic()
@@ -108,26 +120,24 @@ def network(folder):
         create = openai.OpenAI(
             base_url=f"{net.gateway.url}/v1", api_key="-", max_retries=0
         ).chat.completions.create
-        words = "taskset", "-c", str(CORES[0]), sys.executable, "-m", "hearthnet", "host", "--dir", host.dir
-        process, ends, done = (
-            psutil.Popen([*words, "--give-way"], stdout=subprocess.DEVNULL),
-            Counter(),
-            Event(),
-        )
-        try:
+        ends, done = Counter(), Event()
+        with running(host, "--no-give-way") as process:
             until("Ready", lambda status: status["ready"], 120)
             (users := Thread(target=load, daemon=True)).start()
-            until("Under its own load", lasts(90), 100)
+            until("Alone", lasts(30), 40)
             print("Its threads' niceness:", Counter(os.getpriority(0, each.id) for each in process.threads()))
             with busy(CORES[:1]):
-                until("Beside a program", lambda status: status["at_rest"], 180)
+                until("Beside a program, staying", lasts(100), 110)
+        with running(host, "--give-way") as process:
+            until("Ready", lambda status: status["ready"], 120)
+            until("Alone", lasts(50), 60)
+            with busy(CORES[:1]):
+                until("Beside a program, giving way", lambda status: status["at_rest"], 180)
             until("Back", lambda status: status["ready"], 420)
-            until("Under its own load", lasts(60), 70)
+            until("Alone", lasts(45), 55)
             done.set()
             users.join()
             print("Verdicts:", get("/verdicts?after=0"))
-        finally:
-            process.kill()
 
 
 if __name__ == "__main__":

@@ -24,3 +24,8 @@ def test_churn_nights_and_hours_do_not_close_a_network(swing, orderly, hours):
 def test_nights_and_hours_together_do_not_close_a_network():
     figures = ordinary_days(seed=1, hosts=30, swing=3, orderly=True, days=1, hours=True)[0].figures
     assert figures["hours a day refused with five or more hosts up"] == 0
+
+
+def test_they_do_not_if_the_hosts_with_hours_go_on_judging():
+    days = ordinary_days(seed=1, hosts=30, swing=3, orderly=True, days=1, hours=True, judging=100)
+    assert days[0].figures["hours a day refused with five or more hosts up"] == 0

@@ -51,6 +51,7 @@ def plan_config(plan: Plan, place: Place) -> Config:
             memory = free_bytes() / 2e9 * len(plan.machines) / plan.sizes["host"]
             if all(model.name in SMALL for model in plan.models):
                 memory = min(memory, 1.0 * len(plan.models))
+            settings["low_priority"] = False
             settings |= {"threads": max(1, share), "max_streams": 4, "memory_gb": round(memory, 2)}
     return make_config(settings | plan.settings.get(place.role, {}), "--config")
 

@@ -171,11 +171,12 @@ def ordinary_days(
     days: Count = 10,
     orderly: bool = False,
     hours: bool = False,
+    judging: int = 0,
 ) -> list[Event]:
     """From noon, when so many `hosts` are up. With `hours`, half of them keep to 07:30 to 16:30.
 
     Of the other honest ones, `swing` times as many are up at noon as at midnight. If they are `orderly`,
-    they tell the ledger that they go.
+    they tell the ledger that they go. Of those with hours, `judging` percent stay on as jurors.
     """
     lot, colluders = Random(seed), int(COLLUDING * hosts)
     town = Town(lot, max(6, hosts // 10), colluders + round((hosts - colluders) / 0.9), colluders)
@@ -183,12 +184,14 @@ def ordinary_days(
     workers, free = (
         _Crowd(keys, {key.id for key in keys}) for keys in (town.honest[:timed], town.honest[timed:])
     )
-    steps, closed, short, worst = round(days * DAY), 0, 0, 0.0
+    steps, closed, short, worst, writing = round(days * DAY), 0, 0, 0.0, 0.0
+    jurors = {key.id for key in town.honest[: timed * judging // 100]}
     for step in range(steps):
         day = (1 + math.cos(2 * math.pi * step / DAY)) / 2
         free.drift(lot, 0.9 * (1 / swing + (1 - 1 / swing) * day))
         workers.drift(lot, 0.9)
-        willing = free.willing | (workers.willing if (step + SHIFT // 2) % DAY < SHIFT else set())
+        writers = free.willing | (workers.willing if (step + SHIFT // 2) % DAY < SHIFT else set())
+        willing = writers | (workers.willing & jurors)
         town.stop([key for key in town.honest if key.id not in willing], orderly)
         town.start(key for key in town.honest if key.id in willing)
         town.step(EPOCH_SECONDS)
@@ -197,10 +200,11 @@ def ordinary_days(
         elif refusal(town.roster, STANDIN.name):
             closed += 1
         else:
-            worst = max(worst, colluders / up)
+            worst, writing = max(worst, colluders / up), max(writing, colluders / (len(writers) + colluders))
     figures = {
         "hours a day refused with five or more hosts up": round(24 * closed / steps, 2),
         "hours a day with fewer up": round(24 * short / steps, 2),
         "colluders' largest share while open": round(worst, 2),
+        "and of those who serve": round(writing, 2),
     }
     return [Refereed(figures=figures)]

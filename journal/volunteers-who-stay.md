@@ -1,0 +1,83 @@
+# Volunteers who stay
+
+**Problem.** Where half of the hosts keep the same hours and nights are quiet, a network was closed for 13 hours a day, since [colluders would be most of its jurors](two-fifths-of-usual.md#can-any-rule-serve-nights-and-hours-together).
+And a host ran at full priority, and yielded only when its owner paused it. A model that tried the product as a volunteer would ranked both among the reasons to leave.
+
+## Judging without serving
+
+The night lacks jurors more than writers. So a host may stay on outside its hours, as a juror alone.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Stay listed, and decline every query | No change to the ledger. But each declined prompt has been read, and has cost a round trip. At night that would be most hosts |
+| Put it in the host's application | It would hold from the first block. But a changed application needs a new sealing key, and stored blocks hold signed applications |
+| A field at the end of `Abstain` | Built first. We had assumed that msgspec's `omit_defaults` drops a last field from an array. A test showed that it doesn't, so earlier releases' abstentions would no longer have verified |
+| **`OnlyJudge`, an abstention of another tag** | It shares the rate limit of 15 s. A host that starts at night is listed as serving for a block or two, and declines meanwhile |
+
+The roster's flag changes one function, `offering`, which a host that changes its model already used. `hindrance`, presence, juries, thresholds and orders of readers don't read it.
+
+### What a cheat can do with it
+
+| Try | Result |
+|---|---|
+| Stall, and set the flag when a complaint comes | Probes went only to offering hosts, so this would have ended them. They now ignore the flag. An honest host declines them, as any busy host may, and a silent one is suspended |
+| Set it after a wrong answer | It stays listed with its jury, and is dropped |
+| Set and clear it until a circle is the colluders' | A circle is drawn from the pool, which the flag doesn't change. Its writer is drawn among those members who serve, or from outside if none does. A writer that sets it stays on as a juror, so the conversation gains no reader |
+| Count as present without serving | Declining everything already did that. A forgery's odds already take the writer to be a colluder |
+| Move slots | It sends its own away, as leaving does |
+
+`tests/audit/test_only_judging.py` has the first three.
+
+### What it gains, and what it costs
+
+Simulated ledgers, two days, seeds 11 and 12: `hearthnet lab run days --with hosts=100 --with days=2 --with orderly=true --with hours=true --with judging=N`.
+
+| Of the hosts with hours, who go on judging | Hours closed a day | Colluders' largest share of jurors | ... and of writers |
+|---|---|---|---|
+| None | 14.5, 12.8 | 37%, 38% | 37%, 38% |
+| 20% | 2.7, 1.8 | 42%, 43% | 58%, 60% |
+| 35% | 0, 0 | 38%, 38% | 60%, 60% |
+| All | 0, 0 | 21%, 20% | 62%, 62% |
+
+**So colluders gain nothing by setting the flag, but do write much of a night that others keep open.** Those queries would have been refused. In hours that were open anyway, their share of writers is the same, and of jurors lower.
+Nothing bounds it: if all honest hosts only judge, colluders read every prompt, as the only host of a model always has. As most of the writers, they can also set the median speed by which routing weighs hosts.
+A floor on writers that kept them under half would be 30% of the peak, which is about what closes the network now, so we added none. The threat model states it.
+
+A juror vouches for no more answers than it has given, so uninvited keys don't age while most jurors only judge.
+
+### The count in `status`
+
+The closing number is not enough in a club, where tool calls need more. So `must_stay` bisects over the members who are present, and asks `hindrance` and `lack_of_readers`. Those who stay include all whom a user's entries may bar.
+
+| Hosts, relays | 6, 4 | 12, 7 | 20, 10 | 50, 10 | 200, 30 |
+|---|---|---|---|---|---|
+| Answers, tool calls | 4, 5 | 5, 8 | 9, 13 | 21, 21 | 81, 81 |
+
+## Low priority
+
+Lowering the whole process would slow a host's renewals and its word as a witness, and any relay that shared the process. So only the thread that runs the model is lowered, to a niceness of 10. llama.cpp's threads inherit that.
+macOS has one priority for a process, and we ran nothing there. A model is first loaded and timed at full priority, so a host's claimed speed is that of a free machine.
+
+`experiments/real_models/giving_way.py priority`: `smollm2-135m` on two threads of three cores, a prompt of about 230 tokens, and programs that spin. One run each.
+
+| Beside | Full priority: first token, tokens a second, the programs' share | Low priority |
+|---|---|---|
+| Nothing | 0.39 s, 109 | 0.38 s, 105 |
+| One program | 0.40 s, 106, 99% | 0.38 s, 92, 99% |
+| One on each core | 0.77 s, 5.9, 67% | **15 s, 0.1,** 94% |
+| ... each in another session | 1.35 s, 2.7, 78% | 7.5 s, 0.2, 83% |
+
+We had expected a tenth of the speed. But a step waits for all of its threads many times, so it is far less, and under the two tokens a second that gateways demand. While its owner uses every core, such a host loses its answers to others, and is a late juror.
+It isn't suspended, because its event loop keeps full priority and withdraws an overdue query, which a probe takes as a refusal.
+
+Linux shares a core between sessions, or control groups, before it looks at niceness. We didn't lower the session, since a terminal's other programs, such as a relay, are in it. So priority is a weak tool on a desktop, and does nothing for a graphics card.
+
+## Giving way
+
+It is a fourth [reason to rest](pausing-a-host.md), so the host leaves in order, and frees its memory. It is off by default, since a club may be unable to spare the host, and a machine that is always busy would never serve.
+
+- **Whose use counts.** The cores that the host may use, less its own processes' time, or less all time at low priority if that is more. So two hosts on a machine don't drive each other off. The load average can't tell whose work it is.
+- **When.** It goes once others have had 40% for 30 s more than they haven't, and returns after 300 s under 20%. Any busy look starts those again, so a build every five minutes keeps it away, and doesn't reload its model each time. Half would be too much: a program of another session may get no more.
+- **Graphics cards.** NVIDIA's library names each process's use. A process id that the host can't see is ignored, since in a container it may be the host's own. **That has run only against a made-up library,** and other makers' cards are not read.
+
+NETWORK

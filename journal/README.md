@@ -69,6 +69,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Timing each API](timing-each-api.md) | Each feature on small and large inputs, upgrades by the guide, and files that people write |
 | [The apps that people have](the-apps-people-have.md) | Ollama's API is one more translation, and several answers end together |
 | [Documents and long readings](documents-and-long-readings.md) | PDFium in its own process, refusals for what it misreads, and progress that changes no stream |
+| [Volunteers who stay](volunteers-who-stay.md) | Judging outside one's hours opens the night, whose prompts colluders then read more of. Low priority costs far more than a tenth |
 | [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |
 | [Other people's machines](other-peoples-machines.md) | Installing, volunteering and founding, as they are really done |
 | [A second look](a-second-look-at-the-front.md) | What using the API and the commands end to end found |

@@ -23,4 +23,5 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [Slots by load](slots-by-load.md) | A later turn has `Placement.drawn` too | Nothing. A slot's moment to move follows from `Listing.deal` and the epoch |
 | [Blocks in pieces](blocks-in-pieces.md) | `Proposal` has a `Parcel` in place of its block, and `Piece` is new. A request's third and later shares come from the same, general code | Nothing |
 | [The roster at ten times](the-roster-at-ten-times.md) | `Heads.packed`, `Handovers.ahead`, deflated `Parts`, and numbers in `Inquiry.heard`. `AVOID` names only changes | A block's changes may hold `Grown`, a short form of a widening |
+| [Volunteers who stay](volunteers-who-stay.md) | The transaction `OnlyJudge` | `Node.only_judges` |
 | [Audits with experts](audits-with-experts.md) and [SmolLM3](smollm3.md) | Under rules 7, a template's switch counts only as a word, and one without a field for calls may lay out tools | A newly calibrated model's `limits` are an entry in its `features` |

@@ -79,5 +79,3 @@ It is a fourth [reason to rest](pausing-a-host.md), so the host leaves in order,
 - **Whose use counts.** The cores that the host may use, less its own processes' time, or less all time at low priority if that is more. So two hosts on a machine don't drive each other off. The load average can't tell whose work it is.
 - **When.** It goes once others have had 40% for 30 s more than they haven't, and returns after 300 s under 20%. Any busy look starts those again, so a build every five minutes keeps it away, and doesn't reload its model each time. Half would be too much: a program of another session may get no more.
 - **Graphics cards.** NVIDIA's library names each process's use. A process id that the host can't see is ignored, since in a container it may be the host's own. **That has run only against a made-up library,** and other makers' cards are not read.
-
-NETWORK

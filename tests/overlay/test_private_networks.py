@@ -1,6 +1,7 @@
 """Private networks, on whole nodes in the simulated world."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.audit.messages import PING
 from hearthnet.crypto.signing import SigningKey
@@ -9,7 +10,15 @@ from hearthnet.gateway.outcome import Options
 from hearthnet.lab.network import Network
 from hearthnet.ledger.follow import rest
 from hearthnet.ledger.state.founding import found
-from hearthnet.ledger.state.transactions import AddKey, Decree, Expel, Privacy, Restrict, encode_transaction
+from hearthnet.ledger.state.transactions import (
+    AddKey,
+    Decree,
+    Expel,
+    Invite,
+    Privacy,
+    Restrict,
+    encode_transaction,
+)
 from hearthnet.net.link import SecureLink
 from hearthnet.net.wire import SECRET, encode
 from hearthnet.overlay.client.core import Unanswered
@@ -334,3 +343,46 @@ def test_a_shut_out_client_sends_nothing(monkeypatch):
     network.world.run(MINUTE)
     assert set(replies) == {Unanswered.NO_PATH}
     assert not any(message.startswith(cells.OPEN) for _, message in sent)
+
+
+def test_an_invited_newcomer_passes_its_challenge_and_adds_no_key():
+    network = Network(1, 6, 9, profile="mid")
+    inviter, *_, newcomer = [*network.applications][6:]
+    network.leave_out([newcomer])
+    make_private(network.start())
+    secret, ledger = share(network), ledger_of(network)
+    network.world.run(MINUTE)
+    invitation = encode_transaction(ledger.roster.network, network.keys[inviter], Invite(newcomer))
+    network.applications[newcomer] = replace(network.applications[newcomer], invitation=invitation)
+    network.restart(newcomer)
+    assert network.world.run_until(lambda: network.hosts[newcomer].ready, 2 * MINUTE)
+    assert network.hosts[newcomer].counters()["admission_rulings"]
+    body = AddKey(ledger.roster.gate.since, 1, newcomer)
+    ledger.submit(encode_transaction(ledger.roster.network, network.keys[newcomer], body))
+    network.world.run(10)
+    assert ledger.roster.gate.keys == (secret.id,)
+
+
+def test_a_halt_just_after_the_vote_gives_an_old_link_no_more_time():
+    network, _ = private_town()
+    make_private(network)
+    stopped = [network.machines[relay] for relay in [*network.relays][:5]]
+    for machine in stopped:
+        machine.pause()
+    network.world.run(2 * MINUTE)
+    assert not ledger_of(network).roster.gate.keys
+    for machine in stopped:
+        machine.resume()
+    assert not network.world.run_until(lambda: network.gateway.ready, MINUTE)
+    assert failed(network, network.ask(request())) is refusals.SHUT_OUT
+    share(network)
+    completed(network, network.ask(tool_request()))
+
+
+@pytest.mark.xfail(strict=True, reason="Its links are anonymous, so no relay knows that it is a member.")
+def test_a_resting_host_is_told_the_secret_for_its_owners_gateway():
+    network = town()
+    host = next(iter(network.hosts.values()))
+    host.rest(True)
+    make_private(network)
+    assert network.world.run_until(lambda: host.client.keyring.secret, MINUTE)

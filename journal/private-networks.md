@@ -48,6 +48,18 @@ close any link that still has circuits. A client gives up after 20 s, since its 
 That is why entries have no fault that says "get a new link". A gateway learns it from the certified roster, so no entry can lie about it, and no refusal ever
 makes a gateway doubt its entries, test its standbys or rest a reader.
 
+| Seconds from the vote's block | Simulated | Real processes |
+|---|---|---|
+| The ledger has the key | 2.0 to 2.1 | Not timed |
+| Every member has the secret | 2.1 | Not timed |
+| A gateway with an old link refuses | 24.9 to 25.5 | 25.5 |
+| Its stream under way ends as `new_link_needed` | Not timed | 22.1, 22.1 and 26.1 |
+| Every entry refuses a gateway that ignores all this | 46.0 to 46.1 | Not tried |
+
+The simulation had whole nodes on links of 25 ms, and no colluders: five seeds each with 4 relays and 6 hosts and with 14 and 40, and one with 30 and 150. Each made one key.
+The real processes were a test network of 4 relays and 6 hosts on three cores, asked once a second by the official OpenAI client. A proof costs an entry one
+signature check for each link and vote, which took 77 µs, and adds no round trip.
+
 ## What went wrong
 
 - **A resting gateway went back to rest.** The vote woke it, it was still within its 20 s, and so it counted as ready. It now rests only with the new secret.
@@ -56,4 +68,7 @@ makes a gateway doubt its entries, test its standbys or rest a reader.
 - **A new short link dialled its sender's relay.** In a club that person has usually read the user's prompts, so the link would be refused, or cost a reader for a week.
   A gateway now first asks its own entries, and dials nothing more if the link's secret fits their ledger.
 - **Late votes.** `private` can carry again, so the fifth and sixth founders' votes would begin a second one. An order names the gate that it replaces, which voids those that cross with the
-  last needed vote. A founder who comes later still is told that the vote is a new one. Refusing it for a while, as for grants, would also refuse a real second vote.
+  last needed vote. A founder who comes later still is told that the vote would be a new one, and in a terminal is asked first. Refusing it for a while, as for grants, would also refuse a real second vote.
+- **The size.** The study guessed 300 lines, and it took about 590. The proof and the gate are the smaller part. The rest spreads the secret, keeps it, and carries it in links.
+
+A host that rests [is told only on its return](bugs/a-resting-host-is-told-no-secret.md).

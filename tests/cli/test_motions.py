@@ -8,10 +8,11 @@ import pytest
 from hearthnet.cli import votes
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.founders import Aye
+from hearthnet.ledger.gate import Gate
 from hearthnet.ledger.records import Role, Standing, Verdict
 from hearthnet.ledger.roster import Judged, Listed, Roster, Voted
 from hearthnet.ledger.state.book import genesis_image
-from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel
+from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel, Privacy
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
@@ -77,3 +78,16 @@ def test_a_vote_for_a_built_in_model_that_the_first_release_opened_is_joined_by_
     assert vocabulary.is_published(meant(votes._add_model, roster, model="smollm2-360m").model)
     roster.apply([Voted(GENESIS.founders[0].operator, (Aye(opened, "", 0),))])
     assert order_digest(meant(votes._add_model, roster, model="smollm2-360m")) == opened
+
+
+def test_a_person_is_asked_only_before_beginning_a_further_vote_for_private(roster, monkeypatch):
+    for stream in "stdin", "stdout":
+        monkeypatch.setattr(f"sys.{stream}.isatty", lambda: True)
+    replies = ["", "y"]
+    monkeypatch.setattr("builtins.input", lambda prompt: replies.pop(0))
+    assert votes._private(roster) == Privacy(True, 0)
+    roster.apply([Gate(5000)])
+    with pytest.raises(SetupError, match="no vote was cast"):
+        votes._private(roster)
+    open_vote(roster, order := votes._private(roster))
+    assert votes._private(roster) == order == Privacy(True, 5000) and not replies

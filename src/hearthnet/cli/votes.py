@@ -153,13 +153,14 @@ def _set(args: argparse.Namespace) -> Order:
 
 
 def _private(roster: Roster) -> Order:
-    if since := roster.gate.since:
-        print(
-            f"The network has been private since {moment(since / 1000)}. This is a new vote, to shut out the "
-            "links shared since then. If you meant to join that one, run: hearthnet network withdraw-votes",
-            file=sys.stderr,
-        )
-    return Privacy(True, since)
+    """A founder who comes late to one vote would begin the next, so a person is asked first."""
+    order = Privacy(True, since := roster.gate.since)
+    if since and not roster.voters_for(order_digest(order)):
+        carried = f"A vote for this carried at {moment(since / 1000)}."
+        print(f"{carried} You begin a new one, to shut out the links shared since.", file=sys.stderr)
+        if sys.stdin.isatty() and sys.stdout.isatty() and not input("Go on? [y/N] ").lower().startswith("y"):
+            raise SetupError("no vote was cast")
+    return order
 
 
 def _upgrade(args: argparse.Namespace) -> Order:

@@ -50,7 +50,7 @@ def test_a_program_that_cannot_start_on_the_folder_is_not_named(net, person, tmp
     assert RELEASE in person.run("network", "upgrade", "0.1.0", "--dir", net.relays[0].dir, status=1)
 
 
-def test_the_network_switches_and_a_late_user_follows(net, person, tmp_path):
+def test_the_network_switches_and_those_who_are_off_or_late_follow(net, person, tmp_path):
     program, listed = later_build(tmp_path / "later"), [*net.relays, *net.hosts]
 
     def each(nodes, *words):
@@ -65,16 +65,26 @@ def test_the_network_switches_and_a_late_user_follows(net, person, tmp_path):
     assert net.gateway.status()["upgrade"] == {"release": LATER, "switched": False, "ready": False}
     told = person.run("status", "--dir", net.gateway.dir)
     assert "hearthnet upgrade PROGRAM" in told and "0 of the 4 relays" in told
+    assert "Operators who are not ready" in person.run("status", "--network", "--dir", net.relays[0].dir)
 
-    absent = net.hosts[-1]
-    each([absent], "upgrade", program)
+    # The gateway's installation breaks after it has passed.
+    spoilt = later_build(tmp_path / "spoilt")
+    each([net.gateway], "upgrade", spoilt)
+    wait_for(lambda: net.gateway.status()["upgrade"]["ready"], 60, "the gateway's rehearsal")
+    spoilt.write_text("#!/bin/sh\necho it is spoilt; exit 1")
+    wait_for(lambda: "it is spoilt" in net.gateway.status()["progress"], 60, "another rehearsal")
+
+    each([absent := net.hosts[-1]], "upgrade", program)
     net.kill(absent)
-    each(listed[:-1], "upgrade", program)
-    wait_for(lambda: all(map(runs_it, listed[:-1])), 180, "the switch")
+    with person.running("gateway", *person.join):
+        person.run("upgrade", program)
+        each(listed[:-1], "upgrade", program)
+        wait_for(lambda: all(map(runs_it, [person, *listed[:-1]])), 180, "the switch")
     net.restart(absent)  # It missed the switching block, and no relay speaks its wire format.
     net.kill(net.relays[0])
     net.restart(net.relays[0])
-    wait_for(lambda: all(map(runs_it, listed)), 120, "the old commands to give way")
+    with person.running("gateway", *person.join):
+        wait_for(lambda: all(map(runs_it, [person, *listed])), 120, "the old commands to give way")
 
     assert f"switched to release {LATER}" in person.run("status", "--dir", net.gateway.dir, status=1)
     body = request(net, "Name a river.", max_tokens=20)

@@ -1,10 +1,12 @@
 """`hearthnet status --network`: every relay as seen from here, who is missing, and what can still be lost."""
 
+import textwrap
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from hearthnet.cli.terminal import printable
+from hearthnet.ledger import readiness
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import missing
 from hearthnet.ledger.roster import Roster
@@ -57,8 +59,16 @@ async def _show(visitor: Visit) -> bool:
     if advancing:
         lines[-1] += f" {margin(spare)}"
         lines += [*found.lines(), *losses(roster, spare, visitor.plan()).lines(), *night_lines(roster)]
+        lines += _upgrade_lines(roster) if roster.upgrade.voted else []
     print(printable("\n".join(lines)))
     return not (problems or found.lacks)
+
+
+def _upgrade_lines(roster: Roster) -> list[str]:
+    present = (node for node in roster.nodes.values() if node.member and node.sealing_key)
+    operators = {node.operator.hex()[:8] for node in present if not readiness.is_ready(roster, node)}
+    waiting = f"Operators who are not ready: {' '.join(sorted(operators)) or 'none'}"
+    return [readiness.tally(roster), *textwrap.wrap(waiting, 100, subsequent_indent="  ")]
 
 
 async def _check_genesis(visitor: Visit) -> None:

@@ -76,6 +76,7 @@ async def _look(visitor: Visit) -> str:
 
 
 async def _start(folder: Folder) -> None:
+    """Only a relay gets a turn of the loop. In one, a host could begin to fetch the models that it judges."""
     with ExitStack() as stack:
         service = stack.enter_context(closing(_open(folder, stack)))
         add_routes(web.Application(), service)

@@ -4,7 +4,7 @@ Invariants:
 1. Only a path from the folder's `programs` runs, and only the owner's command writes that. The network gives
    no more than a release's number.
 2. A rehearsal is on a copy that has keys of its own, so the node's are never copied, and sign nothing there.
-3. The folder's `release` never goes down, and no earlier program opens the store again.
+3. The folder's `release` never goes down, and no earlier program runs the node again.
 
 Old commands go on reading these two files and calling `hearthnet rehearse`, so no release may change them.
 """

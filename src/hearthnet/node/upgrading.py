@@ -27,8 +27,8 @@ log = logging.getLogger(__name__)
 
 # How often the owner's programs are looked for, while one is awaited and otherwise.
 WAITING_SECONDS, IDLE_SECONDS = 2.0, 10.0
-# The folder changes, and so may an installation, in the weeks that a vote can wait.
-REHEARSE_SECONDS = 3600.0
+# The folder changes, and so may an installation, in the weeks that a vote can wait. A failure may pass.
+REHEARSE_SECONDS, RETRY_SECONDS = 3600.0, 300.0
 # A node without a lease looks ahead after the first wait, and doubles it up to the second.
 FIRST_LOOK_SECONDS, LAST_LOOK_SECONDS = 4.0, 120.0
 
@@ -53,7 +53,8 @@ class Successor:
         try:
             program = programs.named(self._folder).get(release)
             subject = release, program and (_written(program), _written(self._folder.programs_path))
-            if subject == self._tried and time.monotonic() < self._tried_at + REHEARSE_SECONDS:
+            due = self._tried_at + (REHEARSE_SECONDS if self.ready else RETRY_SECONDS)
+            if subject == self._tried and time.monotonic() < due:
                 return
             self._tried, self._tried_at = subject, time.monotonic()
             if program and (found := await programs.rehearse(self._folder, program, self.words)) != release:

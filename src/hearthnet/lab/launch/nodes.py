@@ -25,7 +25,7 @@ from hearthnet.net.store import Store
 from hearthnet.node.config import Config, GatewayConfig, HostConfig, RelayConfig, make_config
 from hearthnet.node.files import make_folder, read_json, write_json, write_key
 from hearthnet.node.folder import Folder
-from hearthnet.node.process import give_way, run_nodes
+from hearthnet.node.process import gives_way, run_nodes
 from hearthnet.node.service import Service
 from hearthnet.node.state import open_state
 from hearthnet.relay.core import Relay
@@ -108,8 +108,8 @@ def listed(root: Path, plan: Plan, places: Sequence[Place], pid: int) -> list[Li
 
 def run(paths: Sequence[Path]) -> None:
     words = ("testbed-node", *map(str, paths))
-    give_way(Folder(paths[0]), words)
-    run_nodes([Folder(path) for path in paths], _open_service, words)
+    if not gives_way(Folder(paths[0]), words):
+        run_nodes([Folder(path) for path in paths], _open_service, words)
 
 
 def _open_service(folder: Folder, closing: contextlib.AsyncExitStack) -> Service:

@@ -26,6 +26,8 @@ Net lines in `src/`, from `25a1af8b` to `46e39e62`. Each commit of 30 lines or m
 | About 110 smaller commits | 748 |
 | All | 3,605 |
 
+By `05be282b` it had 78,225 lines. Upgrades by vote added 868, private networks 575, judging outside a host's hours 219, PDFs 162 and the search for slots 4. The steps below took 122.
+
 The three rules that replaced guesses had already taken their old code with them. The register alone was 1,548 lines.
 
 Of the 76,400 lines, 48,400 are code, 12,800 blank, 8,800 comments and docstrings, and 6,300 imports.
@@ -49,7 +51,9 @@ Five stories and three scenarios gave the same histories before and after the se
 | Repeats of five lines, also with other names | 299 pairs. The largest hundred are signatures, lists of fields and constants |
 | Functions that share over a third of their runs of three tokens | 28 pairs, of which two were the same logic |
 | Code for old programs | None. Each mention of an earlier release reads stored blocks, votes, links or folders |
-| Reading most of `lab`, `cli`, `node`, `gateway`, `audit` and `overlay/client`, and half of `models` and `ledger` | The second row above |
+| Reading most of `lab`, `cli`, `node`, `gateway`, `net`, `audit` and `overlay/client`, and half of `models` and `ledger` | The second row above |
+
+Not read: `relay`, `host`, `routing`, and the ledger's state, consensus and follower. No search by coverage was finished.
 
 ## Examined and kept
 

@@ -55,7 +55,8 @@ def watch():
         met.setdefault(id(query.listener._record), []).append(attempt.met)
 
     def on_first(query, winner):
-        winner.met |= {"won": winner._now(), "listed": query.route._shared, "home": bool(query.route._home)}
+        listed = query.route._longest.end.tokens if query.route._longest else 0
+        winner.met |= {"won": winner._now(), "listed": listed, "home": bool(query.route._home)}
         winner.met["readers"] = query.readers, query.route.placement.salt
         first(query, winner)
 
@@ -69,7 +70,7 @@ def explain(sample, attempts):
     speed, tokens, held = won["speed"], sample.record.prompt_tokens, won["held"]
     held = next(each["held"] for each in attempts if each["speed"] == speed) if len(attempts) > 1 else held
     lost, new = max(0, sample.holdable - held) / speed, tokens - max(held, sample.holdable)
-    miss = "unpinned" if won["listed"] > held + 64 else "unlisted"
+    miss = "unpinned" if won["listed"] > held + 128 else "text's end" if won["listed"] else "unlisted"
     if won["home"]:
         miss = "moved" if attempts[0]["held"] >= sample.holdable - 0.1 * tokens else "evicted"
     parts = {miss: lost, "slow host": new * (1 / speed - 1 / MID.speed)}

@@ -258,9 +258,9 @@ def test_later_turns_list_nothing():
 
 @pytest.mark.parametrize(
     ("tokens", "gateways", "gap", "slots"),
-    [(9000, 2, 60, 9), (9000, 1, 1, 0), (10, 2, 60, 0), (10, 2, 0.2, 9)],
+    [(9000, 2, 60, 9), (9000, 1, 1, 0), (2500, 2, 60, 0), (2500, 2, 2, 9), (10, 2, 0.2, 0)],
 )
-def test_two_gateways_later_turns_widen_a_text_if_they_are_long_or_many(tokens, gateways, gap, slots):
+def test_two_gateways_later_turns_widen_a_text_only_if_they_are_long(tokens, gateways, gap, slots):
     trial, wishes = Trial(Random(1)), []
     trial.ask(RULES, DECLARED)
     trial.demand._ask = wishes.append

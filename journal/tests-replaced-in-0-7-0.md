@@ -185,3 +185,11 @@ These are in `gateway/api/test_pdfs.py`, and await a second reader.
 |---|---|
 | Damage to a file's structure, an expected failure | Deleted. Its file is read as a viewer shows it, which is [a limit](documents-and-long-readings.md#lines-entries-and-scans). The encrypted half of its row has a passing test |
 | Entries and comments are read; a form that lost its list of fields | Only their set-up. The comment's icon lay on the entry, and the list's box was too small to show its choices |
+
+## Short later turns
+
+This awaits a second reader.
+
+| Test | Change |
+|---|---|
+| `routing/test_slots.py`, later turns widen a text if they are long or many | Its rule is replaced: turns of ten tokens now earn no slot, however many come. The two cases of gaps moved to turns of 2,500 tokens, the lightest that count |

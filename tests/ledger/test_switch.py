@@ -129,8 +129,8 @@ def test_a_late_relay_is_listed_and_seated_again():
     assert key("r9").id in rig.roster.epoch.votes()
 
 
-def switched(network: Network, ready):
-    """Run until every relay has the switching block. Only these say that they are ready."""
+def switched(network: Network, ready, of=all):
+    """Run until all relays, or any, have the switching block. Only these say that they are ready."""
     ledger = next(iter(network.relays.values())).ledger
 
     def say(nodes, body):
@@ -140,7 +140,7 @@ def switched(network: Network, ready):
     say(network.applications, Decree(ledger.time, UpgradeTo(LATER)))
     assert network.world.run_until(lambda: ledger.roster.upgrade.voted, 30)
     say(ready, Prepared(ledger.time, LATER))
-    assert network.world.run_until(lambda: all(it.ledger.superseded for it in network.relays.values()), 90)
+    assert network.world.run_until(lambda: of(it.ledger.superseded for it in network.relays.values()), 90)
     return ledger.head
 
 
@@ -183,6 +183,34 @@ def test_it_serves_again_with_its_verdicts_though_a_seat_in_four_feigned(seed, m
     assert isinstance(reading.endings[0], Completion) and reading.text == right_answer(reading.request)
     roster = network.gateway.ledger.roster
     assert roster.verdict_chain == chain and roster.nodes[swapper].standing is Standing.DROPPED
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_one_is_banned_for_being_killed_in_the_switch_or_slow_to_load(seed, monkeypatch):
+    """Two relays die as the block spreads. Two hosts take two minutes, while every answer is audited."""
+    network = town(seed, relays=10, hosts=12, epoch_seconds=30, audit_rate=1.0)
+    world, slow = network.world, list(network.hosts)[:2]
+    switched(network, network.applications, of=any)
+    for relay in (killed := world.random.sample(list(network.relays), 2)):
+        network.machines[relay].crash()
+        del network.relays[relay]
+    world.run(12)
+    take_over(network, [node for node in network.machines if node not in slow], monkeypatch)
+    assert world.run_until(lambda: network.gateway.ready, 30)
+    readings = []
+    for second in range(0, 160, 4):
+        readings.append(network.ask(request(seed=second, max_tokens=20)))
+        world.run(4)
+        for host in slow if second == 120 else ():
+            network.restart(host)
+    network.finish(*readings)
+    assert all(
+        isinstance(it.endings[0], Completion) and it.text == right_answer(it.request) for it in readings
+    )
+    assert not network.gateway.ledger.roster.verdict_count
+    assert all(network.relays[relay].ready for relay in killed) and all(
+        network.hosts[it].ready for it in slow
+    )
 
 
 def test_a_seat_that_is_behind_its_word_carries_nothing_on(monkeypatch):

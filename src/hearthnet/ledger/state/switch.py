@@ -42,6 +42,8 @@ def if_ready(draft: Draft) -> None:
     relays = sum(counts(relay) and relay.number in frozen for relay in draft.relays())
     if relays < needed.relays or sum(map(counts, readiness.ready_members(roster))) < needed.members:
         return
+    # Guard: test_a_late_relay_is_listed_and_seated_again
+    # Without it: pass
     membership.unlist_relays(draft, [relay for relay in draft.relays() if not counts(relay)])
     hosts = (host for host, _ in draft.hosts() if host.sealing_key)
     membership.withdraw(draft, [host for host in hosts if not readiness.is_ready(roster, host)])

@@ -1,0 +1,86 @@
+# Upgrades by vote
+
+**Problem.** Releases can't talk to each other, so each had to be installed by everyone in the same minutes, users too. 3,000 volunteers can't do that.
+Colluders must be able neither to block a switch nor to halt the ledger with it, nothing may download, and no code for an old protocol may stay.
+
+**Decision.** Founders vote for a release. Owners name its program to their nodes, which try it on a copy of the folder. The first epoch that ends with enough
+nodes ready removes the rest, and every node hands its process to the new program. [The ledger](../docs/ledger.md#switching-to-a-release) has the rules.
+
+## When to switch
+
+| Option | Why not |
+|---|---|
+| Announce an hour by decree, about 200 lines | If a third of the seats miss the hour, the ledger halts |
+| Let gateways lag one release, about 1,000 lines | It keeps an old protocol |
+| Switch once enough of today's seats are ready | See below |
+| Switch in mid-epoch, and deal the late relays' seats again | Colluders would choose the moment with the seed known. It would save ten minutes at most |
+| **Switch at an epoch's turn, and draw from the ready alone** | Chosen |
+
+The first guess was a threshold on seats. All seats restart, and a roll call takes 75% of them. With 15% feigning, 90% must be ready. With 15% withholding,
+only 85% can be. Without the roll call the window is from 82% to 85%, which a tenth of late volunteers closes. And a drawn committee may have up to a third of
+colluders. It also fails one epoch later: the next draw seats late relays, and a halted ledger can't expire them.
+
+So the switching block unlists the relays that aren't ready. That is the same as their leaving, for which the draw has a rule already: the list must stay
+long enough to be safe. Feigning only keeps a colluder on the list, where the rule assumes that it is. Late hosts are withdrawn too, or jurors would suspend
+them for silence. A word counts only from a node that has renewed in that epoch.
+
+Three quarters is asked beside that, so that those who switch can carry the load. These figures are computed, with 15% colluding, all of whom feign and then
+stop, and no one ready beyond the threshold. They leave out the limits on trees.
+
+| Relays | Safe list | Must be ready | Honest | Seats | Halts, with a roll call | Halts, without |
+|---|---|---|---|---|---|---|
+| 7 | 4 | 6 | 6 | 6 | Never | Never |
+| 30 | 13 | 23 | 26 | 23 | Never | Never |
+| 300 | 145 | 225 | 255 | 151 | 0.35% | Never |
+| 1,000 | 689 | 750 | 850 | 253 | 0.7% | 8 in 10^11 |
+| 3,000 | 2,251 | 2,251 | 2,550 | 253 | 1.7% | 4 in 10^8 |
+| 30,000 | 23,236 | 23,236 | 25,500 | 253 | 1.2% | 6 in 10^8 |
+
+Five relays need four, which outlasts one of either kind. With four, no threshold does: three lets a feigner halt it, and four lets one block. It takes four,
+since a switch that waits harms no one. At night the honest may be too few, and the switch waits for the day.
+
+## No roll call
+
+The last two columns are why a seat skips it. A roll call is for a disk that may have been replaced. A process that replaces its own program knows that it was
+not. So it passes on its height and the time, in the environment, which no restart and no copy of a folder has. The new program uses that once, if its store
+is at that height. A gap of over a lease counts as a pause, as it would in one program. In simulation, with 3 of 10 seats feigning, the ledger goes on. With
+the roll call it stayed halted, on both seeds tried.
+
+A file would have been simpler, and wrong: a snapshot would bring it back.
+
+## A node that missed the block
+
+| Option | Why not |
+|---|---|
+| Believe relays that name a release in their refusal | One liar strands the node, since there is no way back. A gateway has few entries, and all may collude |
+| Put the switching block's certificate in the refusal | It freezes the formats of heads and certificates. And a laptop that slept for an hour doesn't know the committee |
+| Have the founders sign the release | That proves the vote, and not the switch |
+| **Have the new program look** | Chosen |
+
+The new program speaks the new format, and checks every hand-over from the folder's checkpoint, as any command does. So no message has to last. A node that has
+no program yet can only pass on the release that most refusals name, and says that it is their word.
+
+A node that knows of the switch and lacks the program runs no core at all. It only answers on its local address. Keeping the cores running would have needed a
+guard in each.
+
+## The trial
+
+The copy gets new keys. Copying the keys and deleting them would leave them behind after a kill, and links to them would let the new program sign. The running
+node repeats the owner's trial, since only it has the service's user, sandbox and command line. A relay's trial replays its store. A host's gets the stand-in
+and checks that its engine imports, since two copies of a model may not fit. So weights that the new release can't load are not found out.
+
+The switching block also takes a snapshot, so that the new release runs no old block again.
+
+## The run
+
+`experiments/upgrade.py` makes a second build, with another handshake, ledger byte, transcript rules and store format. It runs 30 relays, 60 hosts on the `peak`
+profile and 10 gateways as real processes on one machine, with epochs of 60 s and 30 queries a second of 120 tokens. A tenth of those are held for jurors.
+Ten nodes are late, two are off from before the vote, and three relays and three hosts are killed within 15 s of the switch. Two cheats are dropped before it
+and one after, under load that is not counted. Every answer is compared with `hearthnet reference`, and every list of verdicts that any node shows with the rest.
+
+RUNS
+
+Failures are timed from the switching block, at gateways that were ready. Twelve seconds of them are the wait in which old programs pass the block on and
+finish their answers. Followers ask for news every 10 s, so a shorter wait would send many the slower way, through a look.
+
+Not run: real models, several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.

@@ -78,7 +78,9 @@ profile and 10 gateways as real processes on one machine, with epochs of 60 s an
 Ten nodes are late, two are off from before the vote, and three relays and three hosts are killed within 15 s of the switch. Two cheats are dropped before it
 and one after, under load that is not counted. Every answer is compared with `hearthnet reference`, and every list of verdicts that any node shows with the rest.
 
-RUNS
+| Seed and cores, at `05be282b` | Answers | Wrong | Failed | First and last failure | All ready nodes back | Verdicts before, and at the end | Lost, or honest hosts banned |
+|---|---|---|---|---|---|---|---|
+| 1, on 32 that other work shared | 2,814 | 0 | 581 | 0.1 s and 26.2 s | 26.6 s | 3 and 6 | 0 |
 
 Failures are timed from the switching block, at gateways that were ready. Twelve seconds of them are the wait in which old programs pass the block on and
 finish their answers. Followers ask for news every 10 s, so a shorter wait would send many the slower way, through a look.

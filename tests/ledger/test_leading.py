@@ -2,7 +2,6 @@
 
 import random
 from collections import defaultdict
-from contextlib import suppress
 from itertools import pairwise
 
 import pytest
@@ -160,15 +159,7 @@ def test_a_sudden_backlog_that_is_slow_to_run_delays_no_block(monkeypatch):
     assert max(after - before for before, after in pairwise(commits)) < 4
 
 
-@pytest.mark.parametrize(
-    "limit",
-    [
-        chain.MAX_CHANGES_BYTES,
-        pytest.param(
-            1500, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is run again")
-        ),
-    ],
-)
+@pytest.mark.parametrize("limit", [chain.MAX_CHANGES_BYTES, 1500])
 def test_a_stored_block_of_any_size_replays_alike_under_a_later_releases_quotas(limit, monkeypatch):
     monkeypatch.setattr(chain, "MAX_CHANGES_BYTES", limit)
     monkeypatch.setattr(slots, "MAX_SPONSORED", 2)
@@ -181,6 +172,5 @@ def test_a_stored_block_of_any_size_replays_alike_under_a_later_releases_quotas(
     )
     before = rig.book.dump()
     monkeypatch.setattr(slots, "MAX_SPONSORED", 8)
-    with suppress(chain.DivergenceError):
-        rig.leader.reload()
+    rig.leader.reload()
     assert rig.book.dump() == before and len(rig.roster.bulletin) == 12

@@ -223,6 +223,20 @@ def test_a_relay_without_a_seat_executes_only_blocks_whose_effects_are_too_large
     assert bool(executed) == (limit == 200)
 
 
+def test_a_relay_that_was_away_runs_no_large_block_since_its_rules_may_have_changed(monkeypatch):
+    rig = Rig(7, followers=0, committee_seats=4).start().run(8)
+    away = next(node for node in rig.relays if not node.ledger.member)
+    away.crash()
+    with monkeypatch.context() as patch:
+        patch.setattr(chain, "MAX_CHANGES_BYTES", 200)
+        rig.convict()
+        rig.run(6)
+    rig.run(4)
+    away.start()
+    monkeypatch.setattr(away.ledger.chain.book, "plan", lambda *_: pytest.fail("it ran a block"))
+    assert rig.serves_within(15) and rig.lists_all_verdicts(away)
+
+
 def test_a_relay_that_was_away_for_many_committees_catches_up_and_can_lead_others_there():
     rig = Rig(7, committee_seats=4, epoch_seconds=4, snapshot_blocks=8).start().run(8)
     away, follower = rig.relays[0], rig.followers[0]

@@ -28,7 +28,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.cluster import CheapReplica, Cluster
+from hearthnet.lab.ledgersim.cluster import LOOK_SECONDS, CheapReplica, Cluster
 from hearthnet.lab.ledgersim.referee import Referee
 from hearthnet.lab.world import Disk
 from hearthnet.ledger import seating
@@ -116,7 +116,14 @@ class City(Cluster):
             ledger.watch(lambda _: self.ages.append(node.machine.wall() - ledger.head.date / 1000))
 
     def _keep_present(self):
+        """Hosts answer calls, as after a halt. Or else all would be withdrawn, and no jury could sit."""
         self._renew_at = math.inf
+        self.world.at(self.world.time + LOOK_SECONDS, self._keep_present)
+        newest = max((node.ledger for node in self.relays if node.ledger), key=lambda each: each.height)
+        for key in self.present_hosts:
+            if (host := newest.roster.nodes.get(key.id)) and host.called:
+                answer = encode_transaction(self.genesis.network(), key, Renew(newest.time, key.id))
+                self.doors().ledger.submit(answer)
 
     def on_accusation(self, sender, receiver, error):
         if sender.id not in self.colluders:
@@ -194,6 +201,7 @@ class City(Cluster):
             running = [node for node in honest + self.followers if node.ledger]
             lapsed |= {node for node in running if not node.ledger.leased()}
             if (world.time - began) % 10 == 0.5 and world.time < began + min(60, seconds - 30):
+                assert not running[0].ledger.roster.closed, "no finding counts in a closed network"
                 accused[self.accuse(self.doors(), suspects.pop())] = world.time
             for host in list(accused):
                 if all(is_banned(node.ledger, host) for node in running):
@@ -203,6 +211,7 @@ class City(Cluster):
     def report(self, height, lapsed, bans):
         blocks, committed = self.referee.height - height, self.referee._committed
         times = [committed[each] for each in range(height, self.referee.height + 1)] + [self.world.time]
+        opening = [0, *(committed[each] for each in range(1, height + 1))]
         chain = next(node.ledger.chain for node in self.relays if node.ledger)
         honest = [node for node in self.relays if node.id not in self.colluders]
         seats = [node for node in honest if node.id in chain.seat_of]
@@ -215,6 +224,7 @@ class City(Cluster):
         return {
             "blocks_a_minute": round(60 * blocks / span, 1),
             "longest_gap_s": round(max(b - a for a, b in pairwise(times)), 1),
+            "longest_gap_at_start_s": round(max(b - a for a, b in pairwise(opening)), 1),
             "turns": sum(
                 bool(head.successor) for head in self.referee.heads.values() if head.height > height
             ),

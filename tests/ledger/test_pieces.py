@@ -166,6 +166,16 @@ def test_seats_feed_only_the_first_level_and_that_feeds_the_next(layered):
     assert pairs.keys() == {(0, 1), (1, 2)} and pairs[0, 1] < 2 * 4 * feeders.FAN_OUT
 
 
+def test_relays_that_start_together_leave_the_seats_to_the_first_level(monkeypatch):
+    monkeypatch.setattr(seating, "safe_size", lambda least, _: least)
+    rig, fed = Rig(60, followers=0, committee_seats=4), []
+    rig.meddle = lambda one, other, sent: (isinstance(sent, Blocks) and fed.append((one, other))) or sent
+    chain = rig.start().relays[0].ledger.chain
+    assert rig.world.run_until(lambda: all(node.ledger.height for node in rig.relays), 5)
+    levels = Counter(tuple(feeders.level(chain, node.id) for node in pair) for pair in fed)
+    assert levels[1, 2] and not levels[0, 2]
+
+
 def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(layered):
     (rig, levels), fed = layered, Counter()
 

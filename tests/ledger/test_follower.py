@@ -449,19 +449,22 @@ def test_a_link_that_lost_requests_for_parts_is_asked_again_while_another_drips(
     assert rig.serves_within(10)
 
 
-@pytest.mark.xfail(strict=True, reason="A page is unpacked before its parent is compared")
-def test_an_entry_cannot_have_a_page_that_does_not_chain_unpacked_again_and_again(monkeypatch):
+@pytest.mark.parametrize("known", [0, 1], ids=["at its first head", "after a head that it has"])
+def test_an_entry_cannot_have_a_page_that_does_not_chain_unpacked_again_and_again(monkeypatch, known):
     rig, unpacked, unpack = followed().run(40), [], squeeze.unpack
     ledger, archive = rig.followers[0].ledger, rig.relays[0].ledger.chain.archive
     page = archive.heads(ledger.height - 1, ledger.height - 1)
-    step = page.steps[0]
-    head = replace(ledger.head, height=ledger.height + 1, parent=bytes(len(ledger.head.parent)))
-    forged = replace(page, steps=(replace(step, head=head),), packed=squeeze.pack([encode([])]))
+    stray = replace(ledger.head, height=ledger.height + 1, parent=bytes(len(ledger.head.parent)))
+    heads = [replace(ledger.head, body=stray.parent)] * known + [stray]
+    steps = tuple(replace(page.steps[0], head=head) for head in heads)
+    forged = replace(page, steps=steps, packed=squeeze.pack([encode([])] * len(steps)))
     monkeypatch.setattr(squeeze, "unpack", lambda *given: unpacked.append(1) or unpack(*given))
     with suppress(PeerError):  # That would close the link.
         for _ in range(100):
             ledger.on_message(ledger._courier.links[0], MESSAGES.encode(forged))
     assert len(unpacked) < 10
+    rig.run(30)
+    assert ledger.leased() and ledger.height > stray.height
 
 
 def test_a_relay_packs_no_page_that_a_link_has_not_paid_for(monkeypatch):

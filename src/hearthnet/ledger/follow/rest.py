@@ -70,7 +70,7 @@ class Rest:
 
     @property
     def waking(self) -> bool:
-        """Whether it is catching up after a rest, which is no outage."""
+        """Whether it is catching up after its start or a rest, which is no outage."""
         return self._runtime.now() < self.awake_at
 
     @property
@@ -90,6 +90,9 @@ class Rest:
     def end(self) -> None:
         """Call it again with each step of a leap, which a slow link may draw out."""
         self.resting, self._waking_until = False, self._runtime.now() + WAKING_SECONDS
+
+    def wake_by(self, time: float) -> None:
+        self._waking_until = max(self._waking_until, time)
 
     def on_asked(self, link: Link, links: Sequence[Link]) -> None:
         """A new link counts with the others until it has been asked."""

@@ -41,7 +41,7 @@ pieces, feed no one and vote only for each other. A run lasts one or two minutes
 | | | **Pieces**, three runs | 30.0, 30.0, 29 | 2.1, 2.1, 3.6 | 8, 10, 10 | 0.36 |
 | 30,000, 10 | 755, 151 | Hashes | 0 | | | |
 | | 3,000, 253 | **Pieces**, two runs | 30, 30.0 | 2.2, 2.2 | 18.5, 10 | 2.2, 2.3 |
-| | 3,000, 151 | ... with two turns of an epoch | 26.7 | 6.3 | [Unfinished](#what-went-wrong-on-the-way) | |
+| | 3,000, 151 | ... with two turns of an epoch | 26.7 | 6.3 | [Unfinished](#the-ban-that-never-began) | |
 | | 620, 31 | Pieces, and seats feed all | 21.7 | 4.4 | Over 100 | 4.9 |
 | | | **Pieces**, and levels | 29.9 | 2.3 | 8.5 | 1.7 |
 | | | ... and colluders never propose | **27.2** | 4.3 | 8.5 | 1.6 |
@@ -59,6 +59,9 @@ for 900 items and 151 seats. And colluders can show their items to the leader al
 
 **Colluders who waste their turns cost more than the target allows.** Each such turn takes 2.1 s, so 15% of them leave
 about 26 blocks a minute. Making up the time would need blocks under 2 s apart, and offers have no room for that.
+Two cures were computed, and not built. For 29 a minute, a silent leader would have to be given up within 0.4 s, which is less than an honest
+one needs on a slow link. And if a leader that failed lost its turns for the epoch, each would still waste one: 27.9 a minute with 151 seats, and 27.3 with 253.
+A longer memory would put it in the ledger's state, where colluders who withhold votes could use it against honest leaders.
 
 `experiments/scale/seats.py` runs real seats on any number of machines. In a rehearsal on four crowded cores, 13 seats
 on 3 Mbit/s made 29.5 blocks a minute for 6,000 hosts, over 40 s. All held leases 7.1 s after a restart. While the crowd
@@ -88,7 +91,7 @@ same run never finished a ban, whose findings we had all handed to one relay, wi
 **A finding that is sent once can be lost at a turn.** In the run with turns, a ban never came. A small run showed the
 same: one finding never reached a block, most likely because its relays were still in the last epoch and dropped it.
 Real jurors send theirs three times. With that, the small run's bans took 12 s at most. But that was not the
-cause in the large one: see [the second reading](#a-second-reading).
+cause in the large one: see [below](#the-ban-that-never-began).
 
 ## The code
 
@@ -142,10 +145,10 @@ At 2 s, one of two restarted relays still had no lease after 30 s.
 **Seats passed on pieces of views that they had left.** So a leader could let its turn pass, and then fill every uplink
 as the next one proposed. They no longer do.
 
-**One ban still doesn't finish** in `spread.py --seats 151 --epoch 60 --seconds 90`, with repeated findings, and with
+**One ban still didn't finish** in `spread.py --seats 151 --epoch 60 --seconds 90`, with repeated findings, and with
 or without the later offers. Those runs made 26.5 and 26.1 blocks a minute. Two runs with 100 and 120 relays and one turn
 finished theirs within 15 s. The script may be at fault: it hands in exactly as many findings as the bar, from jurors that it
-also accuses, and a small test showed that one juror's ban then voids the next. We did not show that this happened.
+also accuses, and a small test showed that one juror's ban then voids the next. That guess [was wrong](#the-ban-that-never-began).
 
 **What held.** Any two of a request's 16 shares rebuild it, 8,640 damaged or mislabelled pairs were refused, and no share
 of a payload of zeros showed a bias in its bytes. On real processes, one run each, with only the ledger's lane:
@@ -156,3 +159,27 @@ of a payload of zeros showed a bias in its bytes. On real processes, one run eac
 | 13 seats, blocks of 100 KB, 33 kills and pauses of up to 4 at once | 28.4, 28.5 | 169, 186 | 3.0, 5.1 |
 
 No two seats disagreed on a block, and all ended with a lease.
+
+## The ban that never began
+
+We had blamed the epochs' turns twice, since only the run with turns showed it. Then we traced each finding, and the roster at each block, in two runs: one with the bar's jurors, and one with all.
+Both showed the same in their first minute. **No finding was ever made.** The script reports only its slowest ban, so "one" was a misreading.
+
+| Seconds | What happened |
+|---|---|
+| 2 to 27 | No block came after the first, which is longer than a lease |
+| 27 | As after any halt, the ledger called a sample of the jurors |
+| 53 | The script's hosts answer no calls, so all 40 were withdrawn, and the network closed |
+| 55.5 | The script accused a host, whose jury was empty |
+
+So promise 4 held: there was no verdict, and a closed network serves no one. The script's hosts now answer calls, and it stops if the network is closed.
+
+**The halt was the product's.** A relay that has had no block since its start took itself for lost, and asked several seats at once, whatever its level. When 3,000 start together, all are lost.
+Each seat sent 15.6 MB of the first block in three seconds, its votes waited behind that, and the waiting relays asked again. A lost relay now asks the level above three times, as any other does, unless its checkpoint names newer relays.
+If all three are gone, that costs it 3 s. A real uplink is shared among links, where the script's is one queue, so real seats may have suffered less. No real network of that size has run.
+
+| `spread.py --seats 151 --epoch 60 --seconds 90`, one run each | Longest gap at the start, s | A seat's MB of the first block | Slowest of six bans, s | Blocks a minute |
+|---|---|---|---|---|
+| Before | 25 | 15.6 | None began | 26.1 to 26.7, in earlier runs |
+| Hosts answer calls | 24.9 | | 11.5 | 26.4 |
+| ... and lost relays keep to their levels | 6.1 | 3.4 | 12.0 | 28.9, with one turn where the others had two |

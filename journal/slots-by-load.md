@@ -119,7 +119,7 @@ The ledger still shows the stranger when such a user sends a turn. By our readin
 
 | What held | How we know |
 |---|---|
-| 0.6.0's stored blocks replay alike | It wrote 100 blocks of wishes, through both deals and at its least quota. Today's code gave the same bulletin, allowances and head, since a store keeps a block's effects. **One with over 512 KiB of effects is run again instead,** and then stops the relay |
+| 0.6.0's stored blocks replay alike | It wrote 100 blocks of wishes, through both deals and at its least quota. Today's code gave the same bulletin, allowances and head, since a store keeps a block's effects. **One with over 512 KiB of effects is run again instead,** and then stops the relay. [A snapshot now follows it](the-roster-at-ten-times.md#blocks-too-large-to-keep) |
 | Sorted points give the same slots as ranking | 1,950 random cases, on rings of 48 to 299 hosts |
 | An undrawn prompt changes no more than before, and a later turn's byte means nothing to another host | By reading |
 

@@ -54,6 +54,8 @@ The first row ran in turn with the last two. A first token came 0.2 s later. A n
 
 **What stands in the way.** Those runs came 130 to 230 blocks after a snapshot, and so large a network takes one every 512. On a busier machine it took 3.5 s after 6 blocks, 4.4 after 317 and **5.6 after 503**, so the aim of 4 s is met about half of the time.
 The blocks since then come page by page, and each page makes the gateway write its record of 30,000 operators again. It is then short of CPU, and not of bytes.
+We meant to write that record only once, but first took one profile, 386 blocks after a snapshot and on a crowded machine. The record had 12% of the time that went on the ledger's messages, and all watchers together 28%.
+Applying the blocks had 33%, and the hand-overs 18%. So even telling watchers only after the last page would save about a fifth, where the aim needs 29%, and we did not build it. Snapshots every 256 blocks should save more, but each delays a seat by over 0.2 s.
 
 ## Witnesses
 
@@ -106,7 +108,18 @@ A tester, a model that wrote none of this, read it and tried it on simulated nod
 | A link whose three requests for parts were dropped was never asked again, while another dripped a part every 1.5 s | One that brings nothing for 2 s owes nothing. A large part that is still arriving counts as something, or a slow downlink would be asked for ever more |
 | An entry's list was cut to a third of the relays when it came. A gateway that knew only the founding relays then went on believing few, and one whose roster shrank believed too many | The third is taken at each use. A cell's work now follows its size, where an empty one had 10,000 numbers sorted |
 
-**Open:** a page that names another parent is unpacked first, and then taken for another branch's, so its sender keeps its link and can repeat it.
+A page that names another parent was unpacked first, and then taken for another branch's, so its sender could repeat it without end. Comparing the parent first would not do, since a page can begin with a head that we have and stray after it.
+Nor would closing the link: an honest relay on another branch sends the same, and its link must bring the proof. So a link whose page strayed is not heard until the follower's next request. Of 100 such pages, one is now unpacked.
+
+## Blocks too large to keep
+
+A store keeps a block's effects, so that a restart runs nothing. If they don't fit in a message it keeps the body, and a later release may run that differently. A snapshot followed such a block only if its changes alone were too large.
+One condition now decides both. And a relay that was away is sent that snapshot in place of the body, once the next block vouches for it. Until then the body must be sent, since that block may need its vote.
+
+A power cut can fall between the block's write and the snapshot's. The same release then takes the snapshot as it starts, so start a relay once after a cut before you upgrade it.
+
+**Open for stores that 0.6.0 left.** They have such a block's changes, but not its writes, and only the old rules can give those. Starting from the block before would help only if another relay had a later snapshot, and then fetching the ledger anew does the same.
+
 
 These held:
 

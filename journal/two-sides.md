@@ -165,6 +165,7 @@ Nor did one after an upgrade of a running 0.6.0 club, though 0.6.0 itself had di
 
 A second tester, also a model, read those fixes, and joined a club on real processes by a link that 0.6.0's code had encoded. Its relay's operator took the address side, and the folder knew the link by the same digest.
 A link's word protects only against an honest sender: one who leaves out the name, or gives another's, is as free to read as before.
+We then had gateways refuse a link without a name before dialling it, in [five lines](../experiments/refuse-links-without-a-name.patch). That would end every short link of every earlier release, which an upgrade promises to keep, and a dishonest sender would just give another's name. So it stays open.
 
 A gateway that was off for three weeks, and has lost its entries, must run for four before it replaces them by itself. Counting silence by the machine's clock alone cut that to one, and was dropped:
 a laptop that is offline both before and after a holiday would give up entries that work (argued).

@@ -10,7 +10,6 @@ for another bug.
 
 - [Colluders who outlast a long decline keep cheats listed](colluders-outlast-a-long-decline.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
-- [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -104,6 +103,7 @@ for another bug.
 
 ## Fixed
 
+- [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
 - [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)

@@ -80,6 +80,13 @@ def running(host, option):
         process.wait()
 
 
+def watch_core():
+    """Whatever else runs on this machine may take the host's core."""
+    while True:
+        if (percent := psutil.cpu_percent(5, percpu=True)[CORES[0]]) > 20:
+            print(f"{time.strftime('%X')} Its core is {percent:.0f}% busy.", flush=True)
+
+
 def network(folder):
     def get(path):
         return json.loads(fetch(host.url + path, 30))
@@ -124,7 +131,7 @@ def network(folder):
         with running(host, "--no-give-way") as process:
             until("Ready", lambda status: status["ready"], 120)
             (users := Thread(target=load, daemon=True)).start()
-            until("Alone", lasts(30), 40)
+            until("Alone", lasts(20), 40)
             print("Its threads' niceness:", Counter(os.getpriority(0, each.id) for each in process.threads()))
             with busy(CORES[:1]):
                 until("Beside a program, staying", lasts(100), 110)
@@ -133,7 +140,8 @@ def network(folder):
             until("Alone", lasts(50), 60)
             with busy(CORES[:1]):
                 until("Beside a program, giving way", lambda status: status["at_rest"], 180)
-            until("Back", lambda status: status["ready"], 420)
+            Thread(target=watch_core, daemon=True).start()
+            until("Back", lambda status: status["ready"], 600)
             until("Alone", lasts(45), 55)
             done.set()
             users.join()

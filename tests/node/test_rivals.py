@@ -34,6 +34,10 @@ def test_it_goes_after_half_a_minute_and_returns_after_five_quiet_ones():
     assert turns([0] * 4 + [1] * 20 + [0] * 100) == [20 + 30, 120 + 300]
 
 
+def test_a_brief_burst_every_two_minutes_only_delays_its_return():
+    assert len(turns([1] * 6 + ([0] * 23 + [1]) * 10)) == 2
+
+
 @pytest.mark.parametrize(
     ("pattern", "count"),
     [([1] * 4 + [0] * 8, 0), ([0.3], 0), ([1] * 8 + [0] * 50, 1), ([0.45] * 8 + [0.3] * 100, 1)],

@@ -30,10 +30,9 @@ class Rivals:
     def see(self, share: float, seconds: float) -> None:
         """Others have used this `share` of the machine for so long."""
         against = share < QUIET_SHARE if self.busy else share >= BUSY_SHARE
-        self._against = max(0.0, self._against + (seconds if against else -seconds))
-        # Use that comes in bursts, as a build's does, would otherwise bring the host back and send it away.
-        if self.busy and share >= BUSY_SHARE:
-            self._against = 0.0
+        # Use that would send the host away undoes all of its wait, or each build would do that anew.
+        weight = QUIET_SECONDS / BUSY_SECONDS if self.busy and share >= BUSY_SHARE else 1.0
+        self._against = max(0.0, self._against + (seconds if against else -weight * seconds))
         if self._against >= (QUIET_SECONDS if self.busy else BUSY_SECONDS):
             self.busy, self._against = not self.busy, 0.0
 

@@ -68,7 +68,7 @@ macOS has one priority for a process, and we ran nothing there. A model is first
 | ... each in another session | 1.35 s, 2.7, 78% | 7.5 s, 0.2, 83% |
 
 We had expected a tenth of the speed. But a step waits for all of its threads many times, so it is far less, and under the two tokens a second that gateways demand. While its owner uses every core, such a host loses its answers to others, and is a late juror.
-It isn't suspended, because its event loop keeps full priority and withdraws an overdue query, which a probe takes as a refusal.
+It isn't suspended (read, and see below), because its event loop keeps full priority and withdraws an overdue query, which a probe takes as a refusal.
 
 Linux shares a core between sessions, or control groups, before it looks at niceness. We didn't lower the session, since a terminal's other programs, such as a relay, are in it. So priority is a weak tool on a desktop, and does nothing for a graphics card.
 
@@ -77,5 +77,19 @@ Linux shares a core between sessions, or control groups, before it looks at nice
 It is a fourth [reason to rest](pausing-a-host.md), so the host leaves in order, and frees its memory. It is off by default, since a club may be unable to spare the host, and a machine that is always busy would never serve.
 
 - **Whose use counts.** The cores that the host may use, less its own processes' time, or less all time at low priority if that is more. So two hosts on a machine don't drive each other off. The load average can't tell whose work it is.
-- **When.** It goes once others have had 40% for 30 s more than they haven't, and returns after 300 s under 20%. Any busy look starts those again, so a build every five minutes keeps it away, and doesn't reload its model each time. Half would be too much: a program of another session may get no more.
+- **When.** It goes once others have had 40% for 30 s more than they haven't, and returns after 300 s under 20%. A busy second undoes ten of those. So a build every five minutes keeps it away, and doesn't reload its model each time, while a brief burst only delays it. Half would be too much: a program of another session may get no more.
 - **Graphics cards.** NVIDIA's library names each process's use. A process id that the host can't see is ignored, since in a container it may be the host's own. **That has run only against a made-up library,** and other makers' cards are not read.
+
+`experiments/real_models/giving_way.py network` ran six real hosts of `smollm2-135m`, under one user who held every fourth answer. One host had a core to itself, until a program came to spin there. Two runs:
+
+| That host | First | Second |
+|---|---|---|
+| Without giving way, for 100 s beside the program: queries that reached it, and verdicts | 3, none | 1, none |
+| Gave way to its own light load, in 50 s | No | No |
+| At rest, after the program began | 50 s | 37 s |
+| Its memory, before and after | 385, 232 MB | 385, 233 MB |
+| Serving again, after the program ended | **Not within 420 s** | 309 s |
+| The user's queries that failed | None of 140, as last counted | None of 260 |
+
+In the first, other work took every core for four minutes of the wait, as we learnt afterwards. We had blamed brief bursts, which then began the wait anew, and so made the rule that stands.
+In the second, none of the 16 queries after its return came to it, so we saw it ready, but not answering. Neither run shows that it was probed. For that, simulated tests jam a host's queue.

@@ -29,6 +29,8 @@ from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, engine
 
 HOSTS, SLOW_HOSTS, WARMUP = 50, 15, 300
+# What whole nodes pin as slots.
+SLOT_TOKENS = 16_000
 CALL = (Token(0, b"word"),) * 20
 # A link each way.
 TRIP_SECONDS = 0.17
@@ -59,9 +61,12 @@ class Jurors:
         profile = replace(profile, saved_tokens=int(rules.get("memory", profile.saved_tokens)))
         self.world, self.rules, self.calls = World(seed), rules, []
         self.engines = [
-            engine.StandinEngine(self.world.machine(f"10.0.0.{n}"), STANDIN, profile) for n in range(SLOW_HOSTS)
+            engine.StandinEngine(self.world.machine(f"10.0.0.{n}"), STANDIN, profile)
+            for n in range(SLOW_HOSTS)
         ]
         self.counts, self.talks, self.read = defaultdict(Counter), {}, Counter()
+        for each in self.engines:
+            each.pin(b"slots", Request(STANDIN.name, (Message("system", "word" * SLOT_TOKENS),), 0), 1.0)
 
     def ask(self, turn):
         salt, lots = turn.conversation.encode(), Random(turn.conversation)
@@ -69,7 +74,9 @@ class Jurors:
         circle = lots.sample(hosts + [None] * (HOSTS - SLOW_HOSTS), HELD_LEAD + 1)
         said = tuple(Message(each.role, each.content) for each in turn.messages)
         if first := salt not in self.talks:
-            shared = tuple(Message(m.role, m.content[:n]) for m, n in zip(said, turn.shared, strict=False) if n)
+            shared = tuple(
+                Message(m.role, m.content[:n]) for m, n in zip(said, turn.shared, strict=False) if n
+            )
             self.talks[salt] = (), shared
         history, shared = self.talks[salt]
         self.talks[salt] = (*history, *said, Message("assistant", "word" * len(CALL))), shared
@@ -91,7 +98,9 @@ class Jurors:
             juror.read_ahead(request, placement)
             done = partial(self.on_finding, juror, call, turn.at + writing, placement, shared * first, size)
             answer, lane = Answer(CALL, 0, tokens, Finish.LENGTH), lots.randbytes(4)
-            self.world.at(turn.at + writing, partial(juror.score, request, answer, done, placement, True, lane))
+            self.world.at(
+                turn.at + writing, partial(juror.score, request, answer, done, placement, True, lane)
+            )
 
     def on_finding(self, juror, call, summoned, placement, shared, size, grade):
         call["wait"] = max(call["wait"], self.world.time - summoned + TRIP_SECONDS)
@@ -125,7 +134,9 @@ def line(runs):
     calls = sorted((call for calls, _ in runs for call in calls), key=lambda call: call["wait"])
     waits, slowest = percentiles(call["wait"] for call in calls), calls[-len(calls) // 100 :]
     over, floor = fmean(call["wait"] > 4 for call in calls), percentiles(call["floor"] for call in calls)
-    means = (f"{name} {fmean(call[name] for call in slowest):.2f}" for name in ("first", "text", "floor", "wait"))
+    means = (
+        f"{name} {fmean(call[name] for call in slowest):.2f}" for name in ("first", "text", "floor", "wait")
+    )
     busy = (f"{name} {fmean(each[name] for _, each in runs):.0%}" for name in runs[0][1])
     return (
         f"{len(calls)} calls, p90 {waits['p90']:.2f}, p99 {waits['p99']:.2f}, p99.9 {waits['p999']:.1f},"
@@ -142,7 +153,9 @@ def main():
     parser.add_argument("--quick", action="store_const", dest="seconds", const=10)
     args = parser.parse_args()
     with ProcessPoolExecutor(args.jobs, max_tasks_per_child=1) as pool:
-        runs = [[pool.submit(simulate, rule, seed, args.seconds) for seed in args.seeds] for rule in args.rules]
+        runs = [
+            [pool.submit(simulate, rule, seed, args.seconds) for seed in args.seeds] for rule in args.rules
+        ]
         for rule, seeds in zip(args.rules, runs, strict=True):
             print(f"{rule}: {line([run.result() for run in seeds])}", flush=True)
 

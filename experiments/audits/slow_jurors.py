@@ -140,7 +140,8 @@ def line(runs):
     busy = (f"{name} {fmean(each[name] for _, each in runs):.0%}" for name in runs[0][1])
     return (
         f"{len(calls)} calls, p90 {waits['p90']:.2f}, p99 {waits['p99']:.2f}, p99.9 {waits['p999']:.1f},"
-        f" over 4 s {over:.2%}, floor {floor['p99']:.2f} | slowest: {', '.join(means)} | reads: {', '.join(busy)}"
+        f" over 4 s {over:.2%}, floor {floor['p99']:.2f} | slowest: {', '.join(means)}"
+        f" | reads: {', '.join(busy)}"
     )
 
 

@@ -1,18 +1,22 @@
 """A host gives way to other programs, and neither to itself nor again and again."""
 
+import asyncio
 import os
 import sys
+from contextlib import suppress
 from itertools import cycle, islice, pairwise
 from random import Random
 from threading import Thread
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pynvml
 import pytest
 
-from hearthnet.host import rivals
+from hearthnet.host import rivals, service
 from hearthnet.host.hours import GIVING_WAY, reason_to_rest
 from hearthnet.host.rivals import BUSY_SECONDS, QUIET_SECONDS, Meter, Rivals
+from hearthnet.host.service import HostService
 from hearthnet.models.settings import lower_priority
 from hearthnet.node.config import HostConfig
 from tests.node.test_volunteer import at
@@ -102,3 +106,19 @@ def test_a_model_s_thread_lowers_only_its_own_priority_and_only_once():
     (thread := Thread(target=work)).start()
     thread.join()
     assert seen == [max(10, before)] and os.nice(0) == before
+
+
+@pytest.mark.real
+@pytest.mark.parametrize("chosen", [True, False])
+def test_a_host_rests_for_a_busy_machine_only_if_its_owner_chose_that(monkeypatch, chosen):
+    async def play():
+        with suppress(TimeoutError):
+            await asyncio.wait_for(HostService._watch_rivals(host), 60)
+
+    monkeypatch.setattr(service, "_LOOK_SECONDS", 0.001)
+    monkeypatch.setattr(rivals, "BUSY_SECONDS", 0.002)
+    monkeypatch.setattr(Meter, "share", Mock(side_effect=[1.0, 1.0, 1.0, TimeoutError]))
+    host = Mock(_config=HostConfig(give_way=chosen), _giving_way=False)
+    host.folder.paused, host._totals.sums = False, {"bytes_today": 0}
+    asyncio.run(play())
+    assert HostService._reason_to_rest(host) is (GIVING_WAY if chosen else None)

@@ -15,7 +15,6 @@ from hearthnet.audit.abstention import Abstention
 from hearthnet.host.core import Host
 from hearthnet.host.hours import PAUSED, Rest, reason_to_rest
 from hearthnet.host.rests import Rests
-from hearthnet.host.rivals import Meter, Rivals
 from hearthnet.host.totals import Totals
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
 from hearthnet.ledger.roster import Change, Judged, on_trial
@@ -76,7 +75,7 @@ class HostService(ListedService):
         self._model = model
         self._seconds_served = 0.0
         self._hears = True
-        self._rivals = Rivals()
+        self._giving_way = False
         self._totals = Totals(folder.store_path.with_name("totals.json"))
         try:
             loader = Loader(runtime, model, engine_settings(config))
@@ -141,10 +140,15 @@ class HostService(ListedService):
         await asyncio.gather(self._keep_hours(), self._learn_of_bans(), self._watch_rivals())
 
     async def _watch_rivals(self) -> None:
-        meter = Meter() if self._config.give_way else None
-        while meter:
+        if not self._config.give_way:
+            return
+        from hearthnet.host.rivals import Meter, Rivals  # Its libraries take 3 MB.
+
+        meter, rivals = Meter(), Rivals()
+        while True:
             await asyncio.sleep(_LOOK_SECONDS)
-            self._rivals.see(await asyncio.to_thread(meter.share), _LOOK_SECONDS)
+            rivals.see(await asyncio.to_thread(meter.share), _LOOK_SECONDS)
+            self._giving_way = rivals.busy
 
     async def _learn_of_bans(self) -> None:
         """A host may have been judged while it was away. Old verdicts are fetched only if it seems so."""
@@ -165,7 +169,7 @@ class HostService(ListedService):
             self._seconds_served += _LOOK_SECONDS * self._host.ready
 
     def _reason_to_rest(self) -> Rest | None:
-        used, busy = self._totals.sums["bytes_today"], self._rivals.busy
+        used, busy = self._totals.sums["bytes_today"], self._giving_way
         return PAUSED if self.folder.paused else reason_to_rest(self._config, time.localtime(), used, busy)
 
     def _look(self) -> None:

@@ -141,7 +141,7 @@ A page is drawn with at most 8 million pixels. One with 3,000 texts on one spot 
 
 ## Lines, entries and scans
 
-Three kinds of text escaped that rule, and each now goes by the same drawings. It took 150 more lines, where we had hoped for fewer.
+Three kinds of text escaped that rule, and each now goes by the same drawings. It took 162 more lines, where we had hoped for fewer.
 
 | Text | Rule |
 |---|---|

@@ -76,10 +76,13 @@ def test_the_network_switches_and_those_who_are_off_or_late_follow(net, person, 
 
     each([absent := net.hosts[-1]], "upgrade", program)
     net.kill(absent)
-    with person.running("gateway", *person.join):
+    with person.running("gateway", *person.join) as gateway:
         person.run("upgrade", program)
         each(listed[:-1], "upgrade", program)
         wait_for(lambda: all(map(runs_it, [person, *listed[:-1]])), 180, "the switch")
+        # A link would be fetched again, from a ledger that is waiting for these very nodes.
+        assert "--join" not in Path(f"/proc/{gateway.pid}/cmdline").read_text()
+        assert LATER in person.run("status", "--network")  # The old command, on the new wire.
     net.restart(absent)  # It missed the switching block, and no relay speaks its wire format.
     net.kill(net.relays[0])
     net.restart(net.relays[0])

@@ -48,6 +48,8 @@ LAB_COMMANDS = {
 }
 # Commands that only other commands run.
 _UNLISTED = ("rehearse", "testbed-node")
+# Two must work although the later program is missing or broken, and a node gives way by itself.
+_KEPT_AFTER_A_SWITCH = ("status", "upgrade", "gateway", "host", "relay")
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
@@ -95,6 +97,10 @@ def main(argv: Sequence[str] | None = None) -> int:
         return 0
     args = parser.parse_args(["--help"] if asked in ("", "help") else words)
     try:
+        if "dir" in args and (asked not in _KEPT_AFTER_A_SWITCH or getattr(args, "network", False)):
+            from hearthnet.cli.upgrade import give_way
+
+            give_way(args.dir, words)
         status = int(args.run_command(args))
         sys.stdout.flush()
         return status

@@ -13,7 +13,7 @@ from msgspec import to_builtins
 from hearthnet import RELEASE
 from hearthnet.node import metrics, programs
 from hearthnet.node.access import OWNERS_PAGE, error_reply
-from hearthnet.node.condition import Cause, Problem
+from hearthnet.node.condition import Problem
 from hearthnet.node.folder import Folder
 from hearthnet.node.upgrading import WAITING_SECONDS, Successor
 
@@ -44,8 +44,7 @@ class LateNode:
             await asyncio.sleep(WAITING_SECONDS)
 
     def _problem(self) -> Problem:
-        text = f"The network has switched to release {self._release}, and this node runs {RELEASE}."
-        return self._successor.problem(Cause.OUTDATED, text, self._release)
+        return programs.outdated(self.folder, self._release, self._successor.trouble)
 
     async def _reply(self, request: web.Request) -> web.Response:
         problem = self._problem()

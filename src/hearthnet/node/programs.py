@@ -22,6 +22,7 @@ from pathlib import Path
 from hearthnet import RELEASE
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.sqlite_file import StoreError, copy_store
+from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_json, read_text, write_file, write_json, write_key
 from hearthnet.node.folder import Folder
@@ -68,6 +69,17 @@ def note_switch(folder: Folder, release: str) -> None:
         write_file(folder.release_path, f"{release}\n".encode())
 
 
+def to_install(folder: Folder, release: str) -> tuple[str, str]:
+    """A remedy and its command."""
+    remedy = f"Install release {release} beside this one, and give the path of its program:"
+    return remedy, command(folder, "upgrade", "PROGRAM")
+
+
+def outdated(folder: Folder, release: str, trouble: str = "") -> Problem:
+    text = f"The network has switched to release {release}, and this node runs {RELEASE}.{trouble}"
+    return Problem(Cause.OUTDATED, text, *to_install(folder, release))
+
+
 def hand_over(folder: Folder, words: Sequence[str], told: Mapping[str, str] = {}) -> None:
     """Become the network's release, with this command line. It returns only if that can't be started."""
     release = switched_to(folder)
@@ -86,8 +98,8 @@ async def rehearse(folder: Folder, program: str, words: Sequence[str] = ()) -> s
             release = await _run(program, "copy", copy, *words)
     except (OSError, StoreError) as error:
         raise SetupError(f"can't try {program} on a copy of {folder.path}: {error}") from error
-    if not is_later(release, RELEASE):
-        raise SetupError(f"{program} is no later release of Hearthnet than {RELEASE}")
+    if not is_release(release):
+        raise SetupError(f"{program} is no release of Hearthnet")
     return release
 
 

@@ -18,7 +18,7 @@ from hearthnet.ledger.state.switch import PREPARED_GAP_MS
 from hearthnet.ledger.state.transactions import Prepared, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.node import programs
-from hearthnet.node.condition import Cause, Problem, command
+from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.releases import is_later
@@ -42,7 +42,7 @@ class Successor:
         self.ready: str | None = None
         """The awaited release if its program has passed, and else empty. None until that is known."""
         self._folder = folder
-        self._trouble = ""
+        self.trouble = ""
         self._tried: object = None
         self._tried_at = -math.inf
         self.stop_looking()
@@ -59,9 +59,13 @@ class Successor:
             self._tried, self._tried_at = subject, time.monotonic()
             if program and (found := await programs.rehearse(self._folder, program, self.words)) != release:
                 raise SetupError(f"{program} is now release {found}")
-            self.ready, self._trouble = release if program else "", ""
+            self.ready, self.trouble = release if program else "", ""
         except SetupError as error:
-            self.ready, self._trouble = "", f" It is not ready: {error}."
+            self.ready, self.trouble = "", f" It is not ready: {error}."
+
+    def forget(self) -> None:
+        """Owners may delete a release that is called off, so a second vote for it takes a new trial."""
+        self.ready = self._tried = None
 
     def stop_looking(self) -> None:
         self._look_at, self._wait = math.inf, FIRST_LOOK_SECONDS
@@ -78,10 +82,6 @@ class Successor:
                         return release
         return ""
 
-    def problem(self, cause: Cause, text: str, release: str) -> Problem:
-        remedy = f"Install release {release} beside this one, and give the path of its program:"
-        return Problem(cause, text + self._trouble, remedy, command(self._folder, "upgrade", "PROGRAM"))
-
 
 class Upgrading:
     def __init__(self, folder: Folder, ledger: Ledger, words: Sequence[str]) -> None:
@@ -97,22 +97,30 @@ class Upgrading:
 
     @property
     def prepared(self) -> str | None:
-        voted = self._ledger.roster.upgrade.voted
-        return self.successor.ready if is_later(voted, RELEASE) else voted
+        """A member whose model is retired goes on judging, but no program could start it again."""
+        roster, model = self._ledger.roster, getattr(self._folder.config, "model", "")
+        if not is_later(roster.upgrade.voted, RELEASE):
+            return roster.upgrade.voted
+        return "" if model and model not in roster.models else self.successor.ready
 
     def problems(self) -> Iterator[Problem]:
         if is_later(voted := self._ledger.roster.upgrade.voted, RELEASE):
             news = f"The founders have voted for release {voted}."
             if self.prepared == voted:
                 yield Problem(Cause.UPGRADE, f"{news} This node is ready, and switches with the network.")
+            elif self.successor.ready == voted:
+                yield Problem(Cause.UPGRADE, f"{news} This host is ready once it has a listed model.")
             else:
                 text = f"{news} Without that, this node stops serving when the network switches."
-                yield self.successor.problem(Cause.UPGRADE, text, voted)
+                remedy = programs.to_install(self._folder, voted)
+                yield Problem(Cause.UPGRADE, text + self.successor.trouble, *remedy)
 
     async def attend(self, following: Callable[[], bool]) -> None:
         while True:
             if awaited := is_later(voted := self._ledger.roster.upgrade.voted, RELEASE):
                 await self.successor.prepare(voted)
+            elif not self.switched.done():
+                self.successor.forget()
             if following():
                 self.successor.stop_looking()
             else:
@@ -123,10 +131,11 @@ class Upgrading:
         ledger, roster, prepared = self._ledger, self._ledger.roster, self.prepared
         self._on_running(roster.upgrade.running)
         node, due = roster.nodes.get(self._folder.key.id), ledger.time >= self._signed + PREPARED_GAP_MS
-        if not (node and roster.upgrade.voted and due and ledger.leased()) or prepared is None:
+        if not (node and due and ledger.leased()) or prepared is None:
             return
-        if node.prepared != prepared and roster.upgrade.voted in (node.prepared, prepared):
-            self._signed, word = ledger.time, prepared if prepared == roster.upgrade.voted else ""
+        word = prepared if prepared == roster.upgrade.voted else ""
+        if word != node.prepared and (word or is_later(node.prepared, RELEASE)):
+            self._signed = ledger.time
             ledger.submit(encode_transaction(roster.network, self._folder.key, Prepared(ledger.time, word)))
 
     def _on_running(self, release: str) -> None:

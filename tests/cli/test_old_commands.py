@@ -1,0 +1,80 @@
+"""After a switch, the `hearthnet` that people type is still the old release's."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from hearthnet import RELEASE
+from hearthnet.node import programs
+from hearthnet.node.config import make_config
+from hearthnet.node.folder import Folder
+from tests.ledger.test_switch import LATER
+
+pytestmark = pytest.mark.real
+
+COMMANDS = ["doctor", "leave", "network share", "recover draft file", "start-afresh", "card host"]
+
+
+@pytest.fixture
+def home(tmp_path):
+    assert not typed(tmp_path, "card host").returncode
+    for role in ("gateway", "host"):
+        (tmp_path / role).mkdir(exist_ok=True)
+        Folder(tmp_path / role).write_config(make_config({"role": role}, "a test"))
+        programs.note_switch(Folder(tmp_path / role), LATER)
+    return tmp_path
+
+
+def typed(home, line):
+    words, environment = [sys.executable, "-m", "hearthnet", *line.split()], {"HEARTHNET_HOME": str(home)}
+    return subprocess.run(words, env=os.environ | environment, capture_output=True, text=True, timeout=60)
+
+
+def install(folder, script):
+    (program := folder / "program").write_text(f"#!/bin/sh\n{script}")
+    program.chmod(0o755)
+    programs.name(Folder(folder), LATER, str(program))
+
+
+@pytest.mark.parametrize("line", COMMANDS)
+def test_the_new_program_runs_them(home, line):
+    for role in ("gateway", "host"):
+        install(home / role, 'echo "new: $*"')
+    assert typed(home, line).stdout == f"new: {line}\n"
+
+
+@pytest.mark.parametrize("line", COMMANDS)
+def test_without_it_they_say_what_to_install(home, line):
+    done = typed(home, line)
+    assert (done.returncode, done.stdout) == (1, "")
+    assert f"Install release {LATER}" in done.stderr and "hearthnet upgrade PROGRAM" in done.stderr
+
+
+def test_one_folder_with_the_program_is_enough(home):
+    install(home / "host", 'echo "new: $*"')
+    assert typed(home, "doctor").stdout == "new: doctor\n"
+
+
+def test_a_program_that_was_overwritten_by_the_old_one_is_started_once(home):
+    for role in ("gateway", "host"):
+        install(home / role, f'exec {sys.executable} -m hearthnet "$@"')
+    assert f"Install release {LATER}" in typed(home, "doctor").stderr
+
+
+def test_the_commands_that_mend_a_broken_program_do_not_need_it(home):
+    install(home / "host", "exit 9")
+    assert "Not running" in typed(home, f"status --dir {home / 'host'}").stdout
+    install(home / "gateway", f"echo {LATER}")
+    assert "has started on a copy" in typed(home, f"upgrade {home / 'gateway/program'}").stdout
+
+
+@pytest.mark.parametrize("switched", [True, False])
+def test_the_release_that_the_network_runs_can_name_itself(home, switched):
+    for role in ("gateway", "host"):
+        (home / role / "release").unlink()
+    programs.note_switch(Folder(home / "host"), RELEASE if switched else "")
+    install(home / "gateway", f"echo {RELEASE}")
+    typed(home, f"upgrade {home / 'gateway/program'}")
+    assert (RELEASE in programs.named(Folder(home / "gateway"))) == switched

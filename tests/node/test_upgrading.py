@@ -1,0 +1,80 @@
+"""A node says that it is ready for a release only while it could really switch to it."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from hearthnet.ledger import readiness
+from hearthnet.ledger.state.switch import PREPARED_GAP_MS
+from hearthnet.ledger.state.transactions import RetireModel, UpgradeTo
+from hearthnet.node import programs, upgrading
+from hearthnet.node.config import make_config
+from hearthnet.node.folder import Folder
+from tests.ledger.book_rig import MODEL, Rig, key
+from tests.ledger.test_switch import LATER, LATEST
+
+pytestmark = pytest.mark.real
+
+
+class Host:
+    """A member on a ledger that is driven by hand. Its program passes each trial once that `may_end`."""
+
+    def __init__(self, path, monkeypatch):
+        self.rig, self.may_end, self._sent = Rig(both_models=True), asyncio.Event(), []
+        folder = Folder(path)
+        folder.key, folder.config = key("h0"), make_config({"role": "host", "model": MODEL.name}, "a test")
+        programs.name(folder, LATER, "program")
+        monkeypatch.setattr(programs, "rehearse", self._rehearse)
+        monkeypatch.setattr(upgrading, "WAITING_SECONDS", 0)
+        monkeypatch.setattr(upgrading, "IDLE_SECONDS", 0)
+        self._ledger = Mock(roster=self.rig.follower, time=self.rig.time, submit=self._sent.append)
+        self.upgrading = upgrading.Upgrading(folder, self._ledger, ())
+        self._attending = asyncio.create_task(self.upgrading.attend(lambda: True))
+        self.may_end.set()
+
+    async def _rehearse(self, *_):
+        await self.may_end.wait()
+        return LATER
+
+    async def after(self, order):
+        assert self.rig.decree(order).used
+        for _ in range(3):
+            await asyncio.sleep(0)
+            self._ledger.time = self.rig.time
+            self._ledger.watch.call_args.args[0](())
+            self.rig.block(*self._sent, seconds=PREPARED_GAP_MS / 1000)
+            self._sent.clear()
+
+    @property
+    def counts(self):
+        return readiness.is_ready(self.rig.roster, self.rig.node("h0"))
+
+
+def test_a_member_whose_model_is_retired_is_not_ready_since_it_could_not_start_again(tmp_path, monkeypatch):
+    async def scene():
+        await (host := Host(tmp_path, monkeypatch)).after(UpgradeTo(LATER))
+        assert host.counts
+        await host.after(RetireModel(MODEL.name))
+        assert host.rig.node("h0").sealing_key and not host.counts
+        (problem,) = host.upgrading.problems()
+        assert "a listed model" in problem.text and not problem.command
+
+    asyncio.run(scene())
+
+
+@pytest.mark.parametrize("between", ["", LATEST])
+def test_a_second_vote_for_a_release_waits_for_a_new_trial(tmp_path, monkeypatch, between):
+    """Owners may have deleted a release that was called off."""
+
+    async def scene():
+        await (host := Host(tmp_path, monkeypatch)).after(UpgradeTo(LATER))
+        await host.after(UpgradeTo(between))
+        host.may_end.clear()
+        await host.after(UpgradeTo(LATER))
+        assert not host.counts
+        host.may_end.set()
+        await host.after(RetireModel("large"))
+        assert host.counts
+
+    asyncio.run(scene())

@@ -26,3 +26,4 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [The roster at ten times](the-roster-at-ten-times.md) | `Heads.packed`, `Handovers.ahead`, deflated `Parts`, and numbers in `Inquiry.heard`. `AVOID` names only changes | A block's changes may hold `Grown`, a short form of a widening |
 | [Volunteers who stay](volunteers-who-stay.md) | The transaction `OnlyJudge` | `Node.only_judges` |
 | [Audits with experts](audits-with-experts.md) and [SmolLM3](smollm3.md) | Under rules 7, a template's switch counts only as a word, and one without a field for calls may lay out tools | A newly calibrated model's `limits` are an entry in its `features` |
+| [Complaints at doors](complaints-at-doors.md) | An `Onion` with nothing `sealed` is a complaint, and `tolerates` goes up to 3. Fault 10 is gone | Nothing |

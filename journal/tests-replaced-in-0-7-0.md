@@ -193,3 +193,13 @@ This awaits a second reader.
 | Test | Change |
 |---|---|
 | `routing/test_slots.py`, later turns widen a text if they are long or many | Its rule is replaced: turns of ten tokens now earn no slot, however many come. The two cases of gaps moved to turns of 2,500 tokens, the lightest that count |
+
+## Complaints at doors
+
+This awaits a second reader.
+
+| Test | Change |
+|---|---|
+| `gateway/test_late.py`, a host that drips one token | Its second attempt now goes to an honest host. A complaint's random bytes moved the lot to the other dripper, and the first one's rest was over before the answer was |
+| `overlay/test_exchange.py`, `overlay/test_middles.py` and `routing/` | `HOST_BUSY` stands for the deleted `HOST_SWAMPED`, and `Crowding.LATE` is now what tolerates anything |
+| The routing simulator's `junk` | It reaches a door's whole quarter, and not 23% rounded down. Of 13 hosts that is three, not two |

@@ -221,7 +221,8 @@ def test_no_rival_is_asked_once_the_roster_cannot_be_relied_on():
 def test_a_host_that_drips_one_token_is_left_and_its_answer_continued():
     network = town(hosts=13, relays=30, builds=[cheat("brag+picky+drip")] * 2)
     staller = next(host.key.id for host in list(network.hosts.values())[:2] if may_read(network, host))
-    route_to(network, staller)
+    honest = next(host.key.id for host in list(network.hosts.values())[2:] if may_read(network, host))
+    route_to(network, staller, honest)
     reading = network.ask(request(max_tokens=20))
     hosts = completed(network, reading).hosts
     assert hosts[0] == staller != hosts[-1]

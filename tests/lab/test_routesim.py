@@ -65,6 +65,15 @@ def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat):
     assert simulate("peak", age=3600, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
 
 
+FRAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Anyone can complain of honest hosts")
+
+
+@pytest.mark.parametrize("cheat", ["modest+stall", pytest.param("modest+stall+frame", marks=FRAMED)])
+def test_stallers_lose_most_of_their_conversations(cheat):
+    figures = simulate("chat", hosts=80, warmup=60, load=0.5, cheat=cheat)
+    assert figures["readers"]["colluders_read_conversations"] < 0.1
+
+
 @pytest.mark.parametrize("queued", [0, 5])
 def test_at_twice_its_capacity_the_network_refuses_quickly_and_stays_full(monkeypatch, queued):
     """Routing takes under 3 s to find that there is no room, with the gateway's queue or without it."""

@@ -260,7 +260,7 @@ def refuse_first(network, method, fault, count):
 
 
 @pytest.mark.parametrize("method", ["_enter", "_deliver"])
-@pytest.mark.parametrize("fault", [Fault.HOST_SWAMPED, Fault.NO_HOST])
+@pytest.mark.parametrize("fault", [Fault.HOST_BUSY, Fault.NO_HOST])
 def test_one_relay_alone_turns_no_query_away_and_its_share_is_replaced_at_once(network, method, fault):
     refuse_first(network, method, fault, 1)
     shares = watch_shares(network)
@@ -280,10 +280,9 @@ def test_two_doors_turn_a_query_away_before_its_host_can_read_it(network, monkey
     assert len(shares) == 3 and network.hosts[trial.host.id].queries == 0
 
 
-@pytest.mark.parametrize("fault", cells.CROWDING_FAULTS.values())
-def test_a_host_that_has_the_shares_cannot_say_that_its_doors_turned_them_away(network, monkeypatch, fault):
+def test_a_host_that_has_the_shares_cannot_say_that_its_doors_turned_them_away(network, monkeypatch):
     def plead(inbox, link, cell):
-        link.send(cells.failure(cells.split(cell)[1], fault))
+        link.send(cells.failure(cells.split(cell)[1], Fault.HOST_BUSY))
 
     monkeypatch.setattr(Inbox, "on_cell", plead)
     assert Trial(network, large(), tolerates=Crowding.NONE).finish() is End.NO_PATH
@@ -291,12 +290,12 @@ def test_a_host_that_has_the_shares_cannot_say_that_its_doors_turned_them_away(n
 
 @pytest.mark.parametrize("tolerates", Crowding)
 def test_relays_are_blamed_for_turning_away_only_a_share_that_tolerates_any_crowd(network, tolerates):
-    refuse_first(network, "_deliver", Fault.HOST_SWAMPED, 1)
+    refuse_first(network, "_deliver", Fault.HOST_BUSY, 1)
     struck, strike = [], Paths.strike
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Paths, "strike", lambda paths, path: (struck.append(path), strike(paths, path)))
         Trial(network, large(), tolerates=tolerates).completes()
-    assert bool(struck) == (tolerates is Crowding.SWAMPED)
+    assert bool(struck) == (tolerates is Crowding.LATE)
 
 
 def test_a_round_that_follows_a_replacement_at_once_shares_no_relay_with_it(network):

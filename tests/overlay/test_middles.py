@@ -102,7 +102,7 @@ def test_an_entry_cannot_tell_why_a_host_was_not_reached():
         return {cell[3:] for cell in seen if cell[2] == network.gateway.runtime.ip}
 
     (declined,) = view(None)
-    assert view(Fault.NO_HOST) == view(Fault.HOST_SWAMPED) == {declined}
+    assert view(Fault.NO_HOST) == view(Fault.HOST_BUSY) == {declined}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="everyone must learn which hosts are gone")

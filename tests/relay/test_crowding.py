@@ -7,7 +7,7 @@ import pytest
 from hearthnet.lab.scripted import host_record
 from hearthnet.lab.world import World
 from hearthnet.overlay.wire.cells import Crowding
-from hearthnet.relay.crowding import MEMORY_SECONDS, SMALL_BYTES, Crowds
+from hearthnet.relay.crowding import COMPLAINT_SECONDS, MEMORY_SECONDS, SMALL_BYTES, Crowds
 from tests.gateway.rig import request, town
 
 
@@ -24,11 +24,24 @@ def door(hosts, rates, seconds=120):
     return world, crowds, passed
 
 
+def complain(crowds, hosts, accused, times=1):
+    for _ in range(times):
+        for host in accused:
+            crowds.complain(host)
+        crowds.review(hosts)
+
+
+def late(crowds, hosts):
+    return [host for host in hosts if crowds.admit(host, Crowding.SWAMPED)]
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_no_junk_makes_a_door_call_over_a_quarter_of_its_hosts_crowded(seed):
     lots = random.Random(seed)
     hosts = [host_record(number, "m", 2500) for number in range(lots.randint(1, 50))]
     _, crowds, _ = door(hosts, [lots.choice([0, 0.1, 0.1, 3, 20]) for _ in hosts], seconds=40)
+    for _ in range(seed):
+        complain(crowds, hosts, lots.sample(hosts, lots.randint(0, len(hosts) // 2)) + hosts[: seed % 4 * 3])
     said = [crowds.admit(host, Crowding.NONE) for host in hosts]
     assert said.count(None) >= 3 * len(hosts) / 4
 
@@ -43,6 +56,51 @@ def test_a_host_that_draws_a_crowd_gets_a_few_times_the_usual_openings_and_all_l
     world.run(5 * MEMORY_SECONDS)
     crowds.review(hosts)
     assert crowds.admit(hosts[0], Crowding.NONE) is None
+
+
+def test_a_host_with_repeated_complaints_keeps_only_its_later_turns_until_they_fade():
+    hosts = [host_record(number, "m", 2500) for number in range(12)]
+    world, crowds, _ = door(hosts, [0] * 12, seconds=1)
+    complain(crowds, hosts, hosts[:1], times=2)
+    assert late(crowds, hosts) == hosts[:1] and not crowds.admit(hosts[0], Crowding.LATE)
+    world.run(COMPLAINT_SECONDS / 2)
+    crowds.review(hosts)
+    assert not late(crowds, hosts)
+
+
+def test_one_mishap_that_ends_many_streams_makes_no_host_late():
+    hosts = [host_record(number, "m", 2500) for number in range(12)]
+    _, crowds, _ = door(hosts, [0] * 12, seconds=1)
+    complain(crowds, hosts, hosts[:1] * 16)
+    assert not late(crowds, hosts)
+
+
+def test_no_host_is_late_when_all_are_slow():
+    hosts = [host_record(number, "m", 2500) for number in range(12)]
+    _, crowds, _ = door(hosts, [1] * 12)
+    complain(crowds, hosts, hosts, times=10)
+    complain(crowds, hosts, hosts[:2], times=10)
+    assert not late(crowds, hosts)
+
+
+def test_a_host_is_allowed_fewer_complaints_for_few_shares_and_no_more_for_many():
+    hosts = [host_record(number, "m", 2500) for number in range(13)]
+    _, crowds, _ = door(hosts, [0.05, 50] + [1] * 11)
+    complain(crowds, hosts, hosts, times=5)
+    complain(crowds, hosts, hosts[1:2], times=8)
+    assert late(crowds, hosts) == hosts[:2]
+
+
+def test_false_complaints_make_a_fifth_late_at_most_and_then_no_other_host_busy():
+    hosts = [host_record(number, "m", 2500) for number in range(13)]
+    _, crowds, _ = door(hosts, [0] * 10 + [5] * 3, seconds=20)
+    complain(crowds, hosts, hosts[:6], times=10)
+    counts = []
+    for _ in range(10):
+        crowds.review(hosts)
+        counts.append(len(late(crowds, hosts)))
+        assert sum(bool(crowds.admit(host, Crowding.NONE)) for host in hosts) == counts[-1]
+    assert 2 <= sum(counts) / 10 <= len(hosts) / 5 and max(counts) <= len(hosts) / 4
 
 
 def test_idle_hosts_of_another_kind_make_no_host_look_crowded():

@@ -43,13 +43,12 @@ class Ending(NamedTuple):
     after: float = inf
     """The query stops trying other hosts once this many attempts have ended so, with no token between."""
     complain: bool = False
-    """Whether the host's jurors are asked to probe it."""
+    """Whether the host's doors are told, and its jurors are asked to probe it."""
 
 
 ENDINGS = {
     End.BUSY: Ending(Blame.FULL, refusals.HOSTS_FULL),
     End.HOST_BUSY: Ending(Blame.CROWDED, refusals.HOSTS_FULL),
-    End.HOST_SWAMPED: Ending(Blame.CROWDED, refusals.HOSTS_FULL),
     End.REFUSED: Ending(Blame.DOUBT, refusals.INVALID_REQUEST, after=WITNESSES),
     End.REJECTED: Ending(Blame.DOUBT, refusals.DISPROVED, after=WITNESSES),
     End.DOUBTED: Ending(Blame.DOUBT, refusals.DOUBTED, after=WITNESSES),

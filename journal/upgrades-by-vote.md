@@ -69,7 +69,9 @@ The copy gets new keys. Copying the keys and deleting them would leave them behi
 node repeats the owner's trial, since only it has the service's user, sandbox and command line. A relay's trial replays its store. A host's gets the stand-in
 and checks that its engine imports, since two copies of a model may not fit. So weights that the new release can't load are not found out.
 
-The switching block also takes a snapshot, so that the new release runs no old block again.
+At first the switching block took a snapshot, so that the new release would run no old block again. That is gone, since every block that is too large to keep
+as effects now takes one. A gap remains, which was read and not run: with thousands of late hosts the switching block is that large, and a relay that missed it
+may be sent its body. If the new rules run it differently, that relay must wait for the next block, and fetch the snapshot.
 
 ## The run
 
@@ -78,11 +80,18 @@ profile and 10 gateways as real processes on one machine, with epochs of 60 s an
 Ten nodes are late, two are off from before the vote, and three relays and three hosts are killed within 15 s of the switch. Two cheats are dropped before it
 and one after, under load that is not counted. Every answer is compared with `hearthnet reference`, and every list of verdicts that any node shows with the rest.
 
-| Seed and cores, at `05be282b` | Answers | Wrong | Failed | First and last failure | All ready nodes back | Verdicts before, and at the end | Lost, or honest hosts banned |
+| Seed and cores | Answers | Wrong | Failed | First and last failure | All ready nodes back | Verdicts before, and at the end | Lost, or honest hosts banned |
 |---|---|---|---|---|---|---|---|
 | 1, on 32 that other work shared | 2,814 | 0 | 581 | 0.1 s and 26.2 s | 26.6 s | 3 and 6 | 0 |
+| 2, on 5 shared | 2,757 | 0 | 982 | 0.1 s and 52.7 s | 53.1 s | 6 and 9 | 0 |
+| 3, on 5 shared | 3,051 | 0 | 844 | -0.1 s and 50.1 s | 51.0 s | 5 and 7 | 0 |
 
-Failures are timed from the switching block, at gateways that were ready. Twelve seconds of them are the wait in which old programs pass the block on and
+These are all the runs of that size, two at `05be282b` and the third at `0bde9987`. On five cores, 120 processes that start at once take twice as long.
+
+Failures are timed from when a relay was first seen to have the switching block, at gateways that were ready. Twelve seconds of them are the wait in which old programs pass the block on and
 finish their answers. Followers ask for news every 10 s, so a shorter wait would send many the slower way, through a look.
+
+A private network of 12 nodes also went through a cancelled vote, two upgrades in a row, and a restart of every node by its first command. A host that was off
+for the second vote and switch followed by itself. That was one run, and is no test.
 
 Not run: real models, several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.

@@ -1,9 +1,12 @@
 """Private networks, on whole nodes in the simulated world."""
 
+from itertools import count
+
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.messages import PING
+from hearthnet.crypto.sealing import seal
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Options
@@ -24,7 +27,9 @@ from hearthnet.net.wire import SECRET, encode
 from hearthnet.overlay.client.core import Unanswered
 from hearthnet.overlay.custody import Custody
 from hearthnet.overlay.keyring import Keyring, proof
-from hearthnet.overlay.wire import cells
+from hearthnet.overlay.wire import cells, onion
+from hearthnet.overlay.wire.messages import Fetch
+from hearthnet.overlay.wire.shares import Package
 from tests.gateway.rig import cheat, completed, convict, failed, request, tool_request, town, under_way
 
 MINUTE = 60
@@ -85,6 +90,28 @@ def record_sends(monkeypatch):
 
 def entered(network):
     return sum(relay.counters()["entry_shares_total"] for relay in network.relays.values())
+
+
+def send_to_rest(network, host, how):
+    if how != "silently":
+        host.leave()
+        network.world.run(5)
+    host.rest(True)
+    if how == "long ago":
+        assert network.world.run_until(lambda: host.key.id not in ledger_of(network).roster.nodes, 600)
+
+
+def stall(relay):
+    """Its ledger hears nothing more, as when that process hangs. It goes on carrying."""
+    relay.ledger.on_message = lambda link, message: None
+
+
+def sealed_shares(host, payload):
+    """Both shares of a request, as a door hands them over."""
+    random = host.runtime.random
+    package, tag = Package(payload, random(32)), random(16)
+    shares = (onion.Share(tag, index, random(16), b"", 0, package.share(index)) for index in (0, 1))
+    return [seal(host.keys.public, onion._FOR_HOST, encode(each)) for each in shares]
 
 
 class Caller:
@@ -379,10 +406,112 @@ def test_a_halt_just_after_the_vote_gives_an_old_link_no_more_time():
     completed(network, network.ask(tool_request()))
 
 
-@pytest.mark.xfail(strict=True, reason="Its links are anonymous, so no relay knows that it is a member.")
-def test_a_resting_host_is_told_the_secret_for_its_owners_gateway():
-    network = town()
+@pytest.mark.parametrize("how", ["silently", "with notice", "long ago"])
+def test_a_resting_host_is_told_the_secret_for_its_owners_gateway(how):
+    network = town(epoch_seconds=30)
     host = next(iter(network.hosts.values()))
-    host.rest(True)
+    send_to_rest(network, host, how)
+    for _ in range(2):
+        make_private(network)
+        network.world.run(20)
+        assert ledger_of(network).roster.gate.keys == (host.client.keyring.secret.id,)
+        network.world.run(10)
+        assert not any(link._key for link in host.doors.relay_links.open.values())
+        node = ledger_of(network).roster.nodes.get(host.key.id)
+        assert not node or node.called or not node.sealing_key
+
+
+def test_no_resting_host_is_told_the_secret_that_was_expelled_meanwhile_or_is_no_member(monkeypatch):
+    network = town(epoch_seconds=30)
+    uninvited, expelled = network.hosts[network.join()], next(iter(network.hosts.values()))
+    assert network.world.run_until(lambda: uninvited.ready, 120)
+    operator = ledger_of(network).roster.nodes[expelled.key.id].operator
+    for host in uninvited, expelled:
+        send_to_rest(network, host, "long ago")
+    callers = [Caller(network, [*network.relays.values()][-1], host.key) for host in (uninvited, expelled)]
     make_private(network)
-    assert network.world.run_until(lambda: host.client.keyring.secret, MINUTE)
+    first = share(network)
+    assert carry(network, Expel(operator), lambda roster: roster.is_expelled(operator))
+    make_private(network)
+    network.world.run(MINUTE)
+    assert [caller.heard for caller in callers] == [[], [bytes([SECRET]) + first.seed]]
+    assert not uninvited.client.keyring.secret and not expelled.client.keyring.secret
+
+
+def test_a_resting_host_that_waits_for_the_secret_is_not_counted_as_present(monkeypatch):
+    network = town()
+    monkeypatch.setattr(Custody, "_offer", lambda *given: None)
+    make_private(network)
+    network.world.run(10)
+    send_to_rest(network, host := next(iter(network.hosts.values())), "silently")
+    assert network.world.run_until(
+        lambda: not ledger_of(network).roster.nodes[host.key.id].sealing_key, MINUTE
+    )
+
+
+@pytest.mark.parametrize("after", [-2, 3, 43])
+def test_an_entry_whose_ledger_stalls_lets_in_no_old_link_after_the_minute(monkeypatch, after):
+    network, secret = private_town()
+    ignore_the_gate(monkeypatch, network.gateway)
+    entry = next(iter(network.relays.values()))
+    (caller := Caller(network, entry)).link.send(proof(secret, caller.link))
+    network.world.at(network.world.time + 2 + after, lambda: stall(entry))
+    network.world.run(2)
+    make_private(network)
+    network.world.run(MINUTE - 5)
+    before = entered(network)
+    caller.link.send(cells.OPEN + bytes(8) + b"\0" + [*network.relays][-1] + bytes(200))
+    network.world.run(1)
+    assert caller.heard[-1][:2] == cells.FAIL and entered(network) == before
+
+
+def test_an_entry_that_is_behind_ends_no_stream_of_a_client_that_shows_the_new_key():
+    network, earlier = private_town()
+    entry, body = next(iter(network.relays.values())), b"\0" + [*network.relays][-1] + bytes(200)
+    (caller := Caller(network, entry)).link.send(proof(earlier, caller.link))
+    stall(entry)
+    make_private(network)
+    caller.link.send(proof(share(network), caller.link))
+    before = entry.counters()["entry_shares_total"]
+    caller.link.send(cells.OPEN + bytes(8) + body)
+    network.world.run(0.1)
+    assert entry.counters()["entry_shares_total"] == before + 1
+
+
+def test_a_host_takes_no_new_request_from_an_expelled_door_that_keeps_its_link_busy():
+    network, _ = private_town()
+    host, served, circuits = next(iter(network.hosts.values())), [], count()
+    host._page = lambda number: served.append(number) or b""
+    door = network.relays[next(iter(host.doors.relay_links.open))]
+    link, operator = door._identified[host.key.id][-1], host.ledger.roster.nodes[door.key.id].operator
+
+    def ask():
+        """A lone share keeps the link in use, as a stream would."""
+        for sealed in *sealed_shares(host, encode(Fetch(0))), sealed_shares(host, b"")[0]:
+            link.send(cells.DELIVER + next(circuits).to_bytes(8) + sealed)
+        network.world.at(network.world.time + 1, ask)
+
+    door.forwarder.on_frame = door.forwarder.on_fail = lambda *given: None
+    ask()
+    assert carry(network, Expel(operator), lambda roster: roster.is_expelled(operator))
+    make_private(network)
+    network.world.run(30)
+    before = len(served)
+    network.world.run(MINUTE)
+    assert 0 < before == len(served) and door.key.id not in host.doors.relay_links.open
+
+
+def test_no_one_is_blamed_while_no_founder_makes_the_secret(monkeypatch):
+    network = town(audit_rate=1.0, epoch_seconds=60)
+    readings = [network.ask(request(seed=seed, max_tokens=40 * seed)) for seed in range(10, 30)]
+    with monkeypatch.context() as patch:
+        patch.setattr(Custody, "_offer", lambda *given: None)
+        verdicts = ledger_of(network).roster.verdict_count
+        make_private(network)
+        network.world.run(10 * MINUTE)
+        assert failed(network, network.ask(request())) is refusals.NO_SECRET_YET
+    assert all(len(reading.endings) == 1 for reading in readings)
+    share(network)
+    network.world.run(MINUTE)
+    completed(network, network.ask(tool_request()))
+    assert ledger_of(network).roster.verdict_count == verdicts

@@ -60,6 +60,12 @@ class RelayLedger(WatchedLedger, Protocol):
 
     def counters(self) -> dict[str, float]: ...
 
+    def find_member(self, node: bytes, done: Callable[[bool | None], object]) -> None:
+        """Tell `done` whether it is a member and not dropped, listed or not. None if that can't be had now.
+
+        The answer is never older than the roster that `done` sees.
+        """
+
     def contacts(self) -> dict[bytes, str]:
         """While it catches up, the addresses of relays that may be newer than its roster."""
 

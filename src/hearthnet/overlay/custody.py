@@ -4,12 +4,13 @@ A founder's node makes it once the vote has carried. Each node that has it tells
 so it spreads from relay to relay and between hosts and their doors, and reaches whoever returns later.
 
 Invariants:
-- No one can ask for it. It goes only to a peer that has proved its id, and is a member on the same roster
+- No one can ask for it. It goes only to a peer that has proved its id, and is a member on the same ledger
   that has the secret's key.
-- No one's word is taken. A secret counts only if that roster has its key.
+- No one's word is taken. A secret counts only if that ledger has its key.
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from math import inf
 
 from hearthnet.crypto.hashing import u64
@@ -34,14 +35,18 @@ class Custody:
         key: SigningKey,
         keyring: Keyring,
         links: Callable[[], Iterable[Link]],
+        find_member: Callable[[bytes, Callable[[bool | None], object]], object] = lambda node, done: None,
     ) -> None:
-        """`links` gives those that are open, and whose peers have proved their ids."""
+        """`links` gives the open ones whose peers have proved their ids. Only relays can `find_member`."""
         self._runtime = runtime
         self._ledger = ledger
         self._key = key
         self._keyring = keyring
         self._links = links
+        self._find_member = find_member
         self._told: dict[Link, bytes] = {}
+        self._sought: dict[Link, bytes] = {}
+        """Links whose peers no roster lists, as after a long rest. Each is looked up once for each secret."""
         self._heard: dict[Link, SigningKey] = {}
         """Each link's last word, since our roster may be behind its sender's."""
         self._awaited, self._due = PUBLIC, inf
@@ -57,8 +62,8 @@ class Custody:
             self._ledger.hurry()
 
     def on_link_lost(self, link: Link) -> None:
-        self._told.pop(link, None)
-        self._heard.pop(link, None)
+        for table in self._told, self._sought, self._heard:
+            table.pop(link, None)
 
     def _review(self) -> None:
         roster = self._ledger.roster
@@ -76,13 +81,30 @@ class Custody:
             self._offer(own.id)
 
     def _tell(self) -> None:
-        secret, roster = self._keyring.secret, self._ledger.roster
-        for link in self._links() if secret else ():
-            # Guard: test_no_stranger_and_no_expelled_member_is_told_the_secret
-            # Without it: if secret and self._told.get(link) != secret.id:
-            if secret and self._told.get(link) != secret.id and may_hold(roster, link.peer):
-                self._told[link] = secret.id
-                link.send(bytes([SECRET]) + secret.seed)
+        roster = self._ledger.roster
+        if not (secret := self._keyring.secret):
+            return
+        for link in self._links():
+            if self._told.get(link) == secret.id or not link.peer:
+                continue
+            if link.peer in roster.nodes:
+                self._tell_member(link, may_hold(roster, link.peer))
+            elif self._sought.get(link) != secret.id:
+                self._sought[link] = secret.id
+                self._find_member(link.peer, partial(self._on_found, link))
+
+    def _on_found(self, link: Link, member: bool | None) -> None:
+        if member is None:
+            self._sought.pop(link, None)
+        elif link in self._sought:
+            self._tell_member(link, member)
+
+    def _tell_member(self, link: Link, member: bool) -> None:
+        # Guard: test_no_stranger_and_no_expelled_member_is_told_the_secret
+        # Without it: if secret := self._keyring.secret:
+        if member and (secret := self._keyring.secret):
+            self._told[link] = secret.id
+            link.send(bytes([SECRET]) + secret.seed)
 
     def _offer(self, key: bytes) -> None:
         """The first key is offered at once, and the ledger takes one founder's."""

@@ -21,6 +21,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from itertools import count
+from typing import Any
 
 import msgspec
 from cachetools import LRUCache
@@ -103,7 +104,7 @@ class LedgerProcess:
         self._serials = count()
         self._numbers: dict[Link, int] = {}
         self._links: dict[int, Link] = {}
-        self._readers: dict[int, Reader] = {}
+        self._readers: dict[int, Callable[[Any], object]] = {}
         self._pages: LRUCache[bytes, bytes] = LRUCache(MAX_CACHED_PAGES)
         """By request. Most followers ask the same, and are answered without waking the replica."""
         self._repeated_to: set[Link] = set()
@@ -164,11 +165,10 @@ class LedgerProcess:
         self._call("submit", transaction)
 
     def verdicts(self, after: int, done: Reader) -> None:
-        if self._pipe:
-            self._readers[ticket := next(self._serials)] = done
-            self._call("verdicts", ticket, after)
-        else:
-            self._runtime.call_later(0, partial(done, None))
+        self._ask("verdicts", after, done)
+
+    def find_member(self, node: bytes, done: Callable[[bool | None], object]) -> None:
+        self._ask("find_member", node, done)
 
     def on_message(self, link: Link, message: bytes) -> None:
         if message in self._pages and link not in self._repeated_to and link.backlog <= MAX_BACKLOG_BYTES:
@@ -267,6 +267,13 @@ class LedgerProcess:
         if self._pipe:
             self._pipe.put(*call)
 
+    def _ask(self, name: str, question: object, done: Callable[[Any], object]) -> None:
+        if self._pipe:
+            self._readers[ticket := next(self._serials)] = done
+            self._call(name, ticket, question)
+        else:
+            self._runtime.call_later(0, partial(done, None))
+
     def _on_failed(self, cause: str) -> None:
         if cause != self.failure:
             log.error("%s", cause)
@@ -302,3 +309,6 @@ class LedgerProcess:
 
     def _on_verdicts(self, ticket: int, page: bytes) -> None:
         self._readers.pop(ticket)(_PAGE.decode(page))
+
+    def _on_found_member(self, ticket: int, member: bool) -> None:
+        self._readers.pop(ticket)(member)

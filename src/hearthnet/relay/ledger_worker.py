@@ -219,6 +219,9 @@ class Worker(Lane):
     def _on_verdicts(self, ticket: int, after: int) -> None:
         self.ledger.verdicts(after, lambda page: self._pipe.put("verdicts", ticket, encode(page)))
 
+    def _on_find_member(self, ticket: int, node: bytes) -> None:
+        self.ledger.find_member(node, partial(self._pipe.put, "found_member", ticket))
+
     def _tell(self, changes: Sequence[Change] | None) -> None:
         """The lease travels with the changes that it covers."""
         self._keep_step()

@@ -265,7 +265,19 @@ def test_one_relay_alone_turns_no_query_away_and_its_share_is_replaced_at_once(n
     refuse_first(network, method, fault, 1)
     shares = watch_shares(network)
     assert Trial(network, large(), tolerates=Crowding.NONE).completes().seconds < 0.4 + 1250 / 2500
-    assert len(shares) == len({entry for entry, _, _ in shares}) == len({door for _, door, _ in shares}) == 3
+    assert len({entry for entry, _, _ in shares}) == len({door for _, door, _ in shares}) == 3
+    # A door's fault comes so late that the lone share is repeated too, unless the door pleaded a crowd.
+    assert len(shares) == 3 + ((method, fault) == ("_deliver", Fault.NO_HOST))
+
+
+def test_a_lost_replacement_holds_no_repeat_back_if_no_door_turned_the_request_away(network):
+    refuse_first(network, "_enter", Fault.NO_RELAY, 1)
+    trial = Trial(network, large(), tolerates=Crowding.NONE)
+    exchange = trial.attempt._exchange
+    assert network.world.run_until(lambda: exchange._replacement, 1)
+    network.relays[exchange._replacement.entry.id]._enter = lambda *cell: None
+    assert network.world.run_until(lambda: trial.attempt.accepted, 0.7)
+    trial.completes()
 
 
 def test_two_doors_turn_a_query_away_before_its_host_can_read_it(network, monkeypatch):

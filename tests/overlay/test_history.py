@@ -15,6 +15,7 @@ from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.attempt import End
 from hearthnet.overlay.wire import cells
+from hearthnet.overlay.wire.shares import SMALLEST_PACKAGE
 from tests.overlay.rig import Trial, host_of, request, town, watch_shares
 
 SALTED = Placement(salt=b"s" * 16)
@@ -143,4 +144,5 @@ def test_a_query_that_returns_to_a_host_that_declined_it_uploads_none_of_its_tex
     with monkeypatch.context() as patch:
         patch.setattr(network.hosts[host_of(network).id].engine, "generate", full)
         assert Trial(network, asked, placement=SALTED).finish() is End.BUSY
-    assert turn(network, asked)[1] < 1150
+    again = Trial(network, asked, placement=SALTED).completes()
+    assert again.attempt._exchange._package.size == SMALLEST_PACKAGE

@@ -23,6 +23,6 @@ class _Deaf:
 def complain(board: Switchboard, exposure: Exposure, host: Node) -> None:
     """It awaits no reply. While relays are behind, the delay may be theirs, and this would add to it."""
     if not board.timing.strained:
-        paths = Paths(board, host, Aside(exposure), _Deaf())
+        paths = Paths(board, host, Aside(exposure), _Deaf(), kept=())
         paths.add(PATHS, lambda key: None)
         paths.close(cancel=False)

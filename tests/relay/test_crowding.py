@@ -68,6 +68,15 @@ def test_a_host_with_repeated_complaints_keeps_only_its_later_turns_until_they_f
     assert not late(crowds, hosts)
 
 
+def test_a_host_that_stops_serving_for_a_moment_is_still_late():
+    hosts = [host_record(number, "m", 2500) for number in range(12)]
+    _, crowds, _ = door(hosts, [0] * 12, seconds=1)
+    complain(crowds, hosts, hosts[:1], times=2)
+    crowds.review(hosts[1:])
+    crowds.review(hosts)
+    assert late(crowds, hosts) == hosts[:1]
+
+
 def test_one_mishap_that_ends_many_streams_makes_no_host_late():
     hosts = [host_record(number, "m", 2500) for number in range(12)]
     _, crowds, _ = door(hosts, [0] * 12, seconds=1)

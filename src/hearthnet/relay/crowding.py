@@ -88,14 +88,14 @@ class Crowds:
             self.complaints[host.id] = self.complaints.get(host.id, 0.0) + 1
 
     def review(self, hosts: Iterable[Node]) -> None:
-        """Age the counts, and keep only those of `hosts`, which are the door's now."""
+        """Age the counts, and keep only those of `hosts`, which are the door's now. Complaints only fade."""
         age, self._reviewed = self._now() - self._reviewed, self._now()
         old, self._counts, self._kinds = self._counts, {}, defaultdict(list)
         for host in hosts:
             self._counts[host.id] = old.get(host.id, 0.0) * exp(-age / MEMORY_SECONDS)
             self._kinds[host.model, host.member].append(host.id)
         kept = exp(-age / COMPLAINT_SECONDS)
-        faded = ((host, count * kept) for host, count in self.complaints.items() if host in self._counts)
+        faded = ((host, count * kept) for host, count in self.complaints.items())
         self.complaints = {host: count for host, count in faded if count > FADED_COMPLAINTS}
         self._shares = defaultdict(float, {host: self._shares[host] * kept for host in self._counts})
         self._late, self._places, self._reviews = set(), {}, self._reviews + 1

@@ -123,6 +123,28 @@ def test_a_power_is_no_digit_and_an_empty_cell_keeps_its_place(front, turn):
     assert (rent.index("900"), pay.index("70")) == (head.index("Debit"), head.index("Credit"))
 
 
+STEPS = placed((9, 20, 400, b"Mix."), (9, 20, 388, b"Then"), (9, 44, 388, b"wait."), (9, 44, 376, b"Bake."))
+TURNS = [b"", b"0 1 -1 0 600 0 cm ", b"-1 0 0 -1 600 800 cm ", b"0 -1 1 0 0 800 cm "]
+
+
+@pytest.mark.parametrize("rotation", [0, 90, 180, 270])
+@pytest.mark.parametrize("turn", TURNS)
+def test_words_keep_their_order_however_a_page_is_turned(front, turn, rotation):
+    file = pdf(turn + STEPS).replace(b"/Annots []", b"/Rotate %d" % rotation)
+    assert " ".join(read(front, file).split()) == "[Page 1] Mix. Then wait. Bake."
+
+
+@pytest.mark.parametrize("turn", TURNS)
+def test_text_that_is_turned_against_the_rest_of_its_page_is_in_order_or_marked(front, turn):
+    text = " ".join(read(front, pdf(placed((9, 300, 700, b"A longer heading " * 3)) + turn + STEPS)).split())
+    assert ("Mix. Then wait. Bake." in text) != text.endswith("[Turned words may be out of order]")
+
+
+def test_a_link_s_description_is_no_comment(front):
+    notes = b"<</Subtype /Link /Contents (https://example.org/?key=1) /Rect [20 398 50 409]>>"
+    assert read(front, pdf(says("Here"), notes=notes)) == "[Page 1]\nHere"
+
+
 def test_a_form_is_read_as_it_is_shown_though_merging_lost_its_list_of_fields(front):
     notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 50 99 110]
         /Opt [[(1) (Nuts)] [(2) (Eggs)] [(3) (Fish)]] /V [(1) (3)]>>"""
@@ -150,6 +172,17 @@ STRIKES = {
 def test_words_with_a_line_drawn_through_them_are_not_sent_as_if_they_stood(front, how, turn):
     text = " ".join(read(front, pdf(turn + PRICES + STRIKES[how])).split())
     assert f"Now 9, was {CROSSED}1,200.50] gross" in text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line must cross a letter at three places")
+def test_words_with_a_dashed_line_through_them_are_not_sent_as_if_they_stood(front):
+    assert f"{CROSSED}1,200.50]" in read(front, pdf(PRICES + b"[2 2] 0 d " + STRIKES["line"]))
+
+
+@pytest.mark.parametrize(("letter", "crossed"), [("x", False), ("8", True)])
+def test_a_bar_over_a_small_letter_is_no_line_through_it(front, letter, crossed):
+    file = pdf(says(letter) + b"19 404.6 7 .4 re f").replace(b"Helvetica", b"Times    ")
+    assert (CROSSED in read(front, file)) == crossed
 
 
 SECRET, BOX = says("gypsy 47"), b"18 395 60 15 re f "

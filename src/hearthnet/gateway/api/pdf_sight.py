@@ -4,9 +4,10 @@ A letter is seen if the page, drawn without it and with it, differs in its place
 A scan's text has no ink, so the same is asked of the picture that it stands for.
 """
 
+from collections import Counter
 from ctypes import addressof, c_double, c_uint
 from functools import cached_property
-from math import ceil, hypot, sqrt
+from math import ceil, hypot, pi, sqrt
 from operator import sub
 
 import pypdfium2
@@ -24,8 +25,8 @@ _DOT = 4
 _DEEPEST = 100
 # In font sizes above the baseline, from a letter's head down. An underline lies under the last.
 _HEIGHTS = [each / 100 for each in range(66, -1, -3)]
-# Those of them at which a line goes through a letter.
-_THROUGH = range(4, 17)
+# Those of them at which a line goes through a letter. A bar over a small one, as in a mean, is above the 7th.
+_THROUGH, _THROUGH_SMALL, _SMALL = range(4, 17), range(7, 17), 0.6
 _WHITE, _UNLIKE_PAPER = (255, 255, 255, 255), (255, 128, 0, 255)
 _INKLESS = raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP
 
@@ -41,7 +42,8 @@ class Sight:
         self._page, (self._left, _, _, self._top) = page, page.get_bbox()
         self._scale = min(_SCALE, sqrt(_PIXELS / (page.get_width() * page.get_height())))
         self._width = ceil(page.get_size()[page.get_rotation() // 90 % 2] * self._scale)
-        self.letters, self.parts = page.get_textpage(), list(page.get_objects(max_depth=_DEEPEST))
+        self.letters, self.turned = _upright(page)
+        self.parts = list(page.get_objects(max_depth=_DEEPEST))
         self.places = range(self.letters.count_chars())
         self.hidden, self._crossed = set[int](), set[int]()
         if self.places:
@@ -203,6 +205,8 @@ class Sight:
         )
         across = ((left + right) / 2 - x.value) * turn.a + ((bottom + top) / 2 - y.value) * turn.b
         middle = across / (hypot(turn.a, turn.b) ** 2 or 1)
+        height = (right - left) * abs(turn.c) + (top - bottom) * abs(turn.d)
+        through = _THROUGH_SMALL if height < _SMALL * size * hypot(turn.c, turn.d) ** 2 else _THROUGH
 
         def colour(along: float, up: float) -> memoryview:
             column = (x.value + along * turn.a + up * size * turn.c - self._left) * self._scale
@@ -213,9 +217,24 @@ class Sight:
         for along in (middle, middle - size / 8, middle + size / 8):
             head = colour(along, _HEIGHTS[0])
             steps = [_difference(head, colour(along, up)) for up in _HEIGHTS]
-            if not any(steps[each] > _CONTRAST and min(steps[each:]) <= _CONTRAST // 8 for each in _THROUGH):
+            if not any(steps[each] > _CONTRAST and min(steps[each:]) <= _CONTRAST // 8 for each in through):
                 return False
         return True
+
+
+def _upright(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, bool]:
+    """The page's letters, read with most of them upright, and whether others may be out of order.
+
+    PDFium orders words from the left of the page as it is shown, whichever way they run.
+    """
+    letters, shown = page.get_textpage(), page.get_rotation()
+    written = (at for at in range(letters.count_chars()) if not raw.FPDFText_IsGenerated(letters.raw, at))
+    turns = Counter(90 * round(raw.FPDFText_GetCharAngle(letters.raw, at) * -2 / pi) % 360 for at in written)
+    if (most := max(turns, key=turns.__getitem__, default=shown)) != shown:
+        page.set_rotation(most)
+        letters = page.get_textpage()
+        page.set_rotation(shown)
+    return letters, any((turn - most) % 360 >= 180 for turn in turns)
 
 
 def _switch(parts: list[object], on: bool) -> None:

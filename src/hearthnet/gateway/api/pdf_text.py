@@ -117,7 +117,11 @@ def _text(page: pypdfium2.PdfPage, number: int, form: object) -> str:
     scanned = seen < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
     if scanned or (not seen and (sizes or len(drawn) > _FEW_SHAPES)):
         raise _Refused(f"page {number} is a scan or a picture. Run OCR on it, or leave that page out.")
-    marks = {"[Pictures are left out]": sizes, "[Right-to-left words may be out of order]": backwards}
+    marks = {
+        "[Pictures are left out]": sizes,
+        "[Right-to-left words may be out of order]": backwards,
+        "[Turned words may be out of order]": sight.turned,
+    }
     return "\n".join((text, *_notes(page, number, sight, form), *(mark for mark in marks if marks[mark])))
 
 
@@ -125,7 +129,8 @@ def _notes(page: pypdfium2.PdfPage, number: int, sight: Sight, form: object) -> 
     """A form's entries and readers' comments, which are no part of a page's text."""
     filled = cache(partial(_filled, page, number, form))
     for note in _annotations(page):
-        kind = raw.FPDFAnnot_GetSubtype(note)
+        if (kind := raw.FPDFAnnot_GetSubtype(note)) == raw.FPDF_ANNOT_LINK:
+            continue  # Its description is not shown, and is often its address.
         shown = not raw.FPDFAnnot_GetFlags(note) & (raw.FPDF_ANNOT_FLAG_HIDDEN | raw.FPDF_ANNOT_FLAG_NOVIEW)
         if shown and kind in _MARKINGS:
             yield f"[{_MARKINGS[kind]}: {' '.join(_marked(note, sight))}]"

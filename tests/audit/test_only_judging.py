@@ -1,14 +1,17 @@
 """A host that asks for no queries keeps the night open, and escapes nothing by it."""
 
+import re
+
 import pytest
 
 from hearthnet.audit.abstention import Abstention
 from hearthnet.audit.escalation import Result
+from hearthnet.host.core import Host
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Abstain, OnlyJudge
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
-from hearthnet.node.losses import must_stay
+from hearthnet.node.losses import must_stay, night_lines
 from tests.audit.support import Town, question
 from tests.audit.test_agents import overhear
 from tests.audit.test_circles import agent, circle
@@ -109,6 +112,30 @@ def test_as_many_as_status_says_keep_answers_and_calls_going_and_one_fewer_stops
     assert completed(network, network.ask(request())).hosts == (writer,)
     leave(network, others[answers - 2 :])
     assert lost_to("no_jury", network, network.ask(request())) == 1
+
+
+@pytest.mark.parametrize(("people", "relays"), [(6, 4), (12, 7), (20, 10)])
+def test_as_many_writers_as_status_says_serve_a_user_whose_entries_they_run(people, relays):
+    network = club(people, relays)
+    roster, may_read = network.gateway.ledger.roster, network.gateway.client.exposure().may_read
+    writers = int(re.search(r"(\d+) of them must serve it", night_lines(roster)[0])[1])
+    hosts = sorted(network.hosts, key=lambda host: may_read(roster.nodes[host]))
+    only_judge(network, hosts[writers:])
+    leave(network, hosts[must_stay(roster, STANDIN.name, held=False) :])
+    completed(network, network.ask(request()))
+    only_judge(network, [hosts[writers - 1]])
+    assert lost_to("no_jury", network, network.ask(request())) == 1
+
+
+def test_a_gateway_for_members_only_is_not_ready_while_all_of_them_only_judge():
+    town = Town(hosts=6)
+    members = list(town.hosts)
+    town.join(Host)
+    town.world.run(60)
+    only_judge(town, members)
+    assert town.gateway.ready
+    town.gateway.members_only = True
+    assert "members_only" in town.gateway.unready(STANDIN.name).message
 
 
 def test_a_host_changes_its_word_no_faster_than_its_abstentions():

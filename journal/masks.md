@@ -80,6 +80,17 @@ The two rows of today's design are from one later run, with `--retry`, and 0.6.0
 One of the two, the case that begins with `"error"`, stayed a misfit when that seed ran again with other threads and batches. So it is 62 or 63, against 62 and 63: parity, within what so few cases can show.
 A user who gives a seed gets no such gain, and nor does JSON that was streamed.
 
+### The finished design
+
+The design changed after both of those sets, so a model wrote a third, `last`, and nothing changed after it. Both versions answered it on the same two seeds, 500 and 600.
+
+| Right / misfit / **wrong** | Ordinary | Forbidden value |
+|---|---|---|
+| 0.6.0 | 68 / 0 / 0, and 66 / 0 / **2** | 0 / 0 / **12**, and 0 / 1 / **11** |
+| `46e39e62`, with its one retry | 68 / 0 / 0, and 66 / 0 / **2** | 0 / 12 / 0, both times |
+
+So as many ordinary requests succeed, and no forbidden value became another. The set is easier than the other two: nothing in it tempted the model past a bound.
+
 ## Patterns that RE2 can't read
 
 Agents' tools have them: Zod's address looks ahead, and its emoji names a property that RE2 lacks. At first they refused a strict schema, and a loose tool ignored them, which weakened its check.

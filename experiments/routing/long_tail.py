@@ -70,7 +70,8 @@ def explain(sample, attempts):
     speed, tokens, held = won["speed"], sample.record.prompt_tokens, won["held"]
     held = next(each["held"] for each in attempts if each["speed"] == speed) if len(attempts) > 1 else held
     lost, new = max(0, sample.holdable - held) / speed, tokens - max(held, sample.holdable)
-    miss = "unpinned" if won["listed"] > held + 128 else "text's end" if won["listed"] else "unlisted"
+    miss = "text's end" if won["listed"] and sample.holdable - won["listed"] <= 512 else "unlisted"
+    miss = "unpinned" if won["listed"] > held + 128 else miss
     if won["home"]:
         miss = "moved" if attempts[0]["held"] >= sample.holdable - 0.1 * tokens else "evicted"
     parts = {miss: lost, "slow host": new * (1 / speed - 1 / MID.speed)}

@@ -196,6 +196,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Slots by load](slots-by-load.md) | Later turns count by their length, slots move one by one, and why a question's kilobyte stays unshared |
 | [The readers that listed texts added](readers-and-listed-texts.md) | A slot without its pin keeps the prompt, and a queue starts no race |
 | [How a host finds its slots](finding-ones-slots.md) | Its work grew with the square of the network, and sank the first large run |
+| [A call's wait](a-calls-wait.md) | Its floor is a slow juror's reading, which is above the target. More room for texts gains a fifth |
 | [What jurors keep, and when they read](what-jurors-keep.md) | They fetch and pin listed texts, read while a call is written, and say when they are behind |
 | [One gate for jurors](one-gate-for-jurors.md) | Polls alone hold back new conversations, and an average of late findings is gone |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |

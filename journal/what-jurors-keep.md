@@ -1,3 +1,5 @@
+*Its limit of a quarter of main memory for borrowed pins was [taken back](a-calls-wait.md).*
+
 # What jurors keep, and when they read
 
 **The problem.** With a fifth of conversations calling tools, a call waited 1 s for its jurors at the median and 24 s at p99, even on an aged network with main memory. Jurors took 43% of all hosts' time.

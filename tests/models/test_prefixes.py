@@ -149,12 +149,12 @@ def test_pins_take_half_of_each_memory_by_rank_and_a_conversation_outlasts_its_p
     assert waits() == [0.4, 0.4, 0.02, 0.02, 0.4, 0.4]
 
 
-@pytest.mark.parametrize(("rank", "kept"), [(0, 6), (-1, 4)])
-def test_borrowed_pins_leave_conversations_three_quarters_of_main_memory(rank, kept):
+@pytest.mark.parametrize("rank", [0, -1])
+def test_pins_of_slots_and_borrowed_ones_alike_leave_conversations_half_of_main_memory(rank):
     host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=9000))
     for number in range(8):
         host.pin(b"%d" % number, chat(prose(f"text{number}", 1000)), rank)
-    assert len(host.engine.cache.pins) == kept
+    assert len(host.engine.cache.pins) == 6
 
 
 def test_a_pin_in_main_memory_takes_its_room_once_however_many_conversations_restore_it():

@@ -4,8 +4,7 @@ Invariants:
 - A prompt finds only the contexts of its own salt, and the pins that it names. Nothing else, not even the
   same tokens, leads to a block.
 - A pin's rank alone decides whether it is kept, and where. So a use leaves no trace on it.
-- Pins take at most `PIN_SHARE` of the device's cache, and of main memory. One of negative rank stays in
-  main memory only within half of that.
+- Pins take at most `PIN_SHARE` of the device's cache, and of main memory.
 - A block that leaves the device goes to main memory, unless it has a copy there already.
 - Idle contexts make room first, by what their loss is expected to cost. Then waiting jobs do, and then pins.
 """
@@ -141,12 +140,11 @@ class Cache:
         self._update()
         self.pins[name], entry.rank = entry, rank
         left = [PIN_SHARE * tokens / BLOCK_TOKENS for tokens in (self._room.cache, self._room.saved)]
-        half = left[True] / 2
         self._overflow.clear()
         for each, pin in sorted(self.pins.items(), key=lambda pair: -pair[1].rank):
             if saved := pin.blocks > left[0]:
                 self._overflow.add(pin)
-            if pin.blocks > left[saved] - (half if saved and pin.rank < 0 else 0):
+            if pin.blocks > left[saved]:
                 self.unpin(each)
             else:
                 left[saved] -= pin.blocks

@@ -211,3 +211,11 @@ No second reader has checked this yet.
 | Test | Change |
 |---|---|
 | `models/test_prefixes.py`, borrowed pins leave conversations three quarters of main memory | [That rule was deleted](a-calls-wait.md). The test now holds them to the half that slots' pins have, so it allows six pins where it allowed four |
+## Kept routes
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `overlay/test_exchange.py`, one relay alone turns no query away | Its rule is replaced. Where a door pleads `NO_HOST`, the lone share is now repeated at once, so that case expects exactly four shares, and not three. All four cases still demand three entries and three doors |
+| `overlay/test_history.py`, a query that returns uploads none of its text | It was wrong: its limit of 1,150 bytes lay within the random filler's range, and another draw gave 1,162. It now demands the smallest package |

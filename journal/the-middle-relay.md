@@ -32,6 +32,8 @@ when that one is off. `Entries.hides_hosts` is therefore false under five.
 
 ## Fresh or sticky
 
+*A conversation now [keeps its routes](keeping-routes.md), to one host only.*
+
 `experiments/routing/middles.py` is a model: 45 of 300 relays collude, and 10,000 users have 20 conversations of four turns.
 
 | Middles | Hosts learned from one path's bytes | Users with any | Hosts learned by timing | Users with any |

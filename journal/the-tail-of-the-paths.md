@@ -1,5 +1,7 @@
 # The tail of the paths
 
+*Cure A has since been landed, with [kept routes](keeping-routes.md).*
+
 **The cause is found, and no cure that we built removes it.** Lying relays make nine tenths of the tail. Quicker repairs gain under 0.1 s, so the cure is to keep liars off paths, and that is not built.
 
 ## The problem

@@ -1,0 +1,128 @@
+# Keeping a conversation's routes
+
+**A conversation now takes its routes again, and a repeat waits less. That wins about a sixth of the way to honest relays' p99, and first turns gain least.** Most of the rest needs two shares on one path from the start, which the design forbids.
+
+## The problem, and the floor
+
+[Lying relays make the paths' tail.](the-tail-of-the-paths.md) A path has three relays, so 39% of paths have a liar. These odds are computed, for paths that fail independently:
+
+| A path fails | Three shares: a repair, and no path at all | Two shares |
+|---|---|---|
+| In about 22% of cases, as with the lab's liars | 12%, 1.1% | 39%, 4.8% |
+| In 39%, if liars drop everything | 34%, 5.9% | 63%, 15% |
+
+A repair is a second round trip, so 0.35 s at best. No path at all costs a wait and a round trip, so 0.5 s at best. Hence on paths that are drawn afresh, p90 can't go under 0.35 s, nor p99 under 0.5.
+There are two ways round that: let one path be enough without a repair, or don't draw afresh.
+
+## The method
+
+[The patch](../experiments/keeping-routes.patch) has the scripts and prototypes. They are the last page's: whole nodes, **simulated**, with nine liars among 60 relays, and gateways that forget their scores before each query.
+A row is 12,000 queries on four seeds. Conversations now have four turns, unless a row says two. The time is the winning attempt's on its paths. "With detours" counts from the first attempt.
+
+We wrote four liars beside the lab's moody ones. The last three are told things that real ones would have to infer from timing.
+
+| Liar | What it does |
+|---|---|
+| Mute | Drops every share, and says nothing |
+| Turncoat | Carries first turns, so as to be kept, and drops the rest |
+| Gatherer | As entry, carries only a route that has a second colluder, so as to have that kept |
+| Ring | All drop the shares of a user who has a colluding entry, until a door colludes too |
+
+## The result
+
+These are on fresh seeds, 31 to 34, at `9b999df3` and with the change. That is before doors began to turn queries away from late hosts.
+
+| Liars | p90, s | p99, s | Later turns' p99 | p99 with detours | KB | Cells | Queries with a colluding entry and door, % | Conversations whose host is learned by timing, % |
+|---|---|---|---|---|---|---|---|---|
+| The lab's | 0.40 to **0.35** | 0.80 to **0.73** | 0.70 to 0.64 | 0.99 to 0.87 | 18.3 to 17.9 | 35.8 to 35.0 | 15.3 to 14.6 | 39 to 30 |
+| Mute | 0.61 to 0.53 | 1.24 to 1.14 | 1.15 to **0.68** | 1.65 to 1.36 | 20.3 to 19.1 | 38.5 to 35.1 | 16.8 to 13.7 | 39 to 30 |
+| Turncoat | 0.54 to 0.47 | 1.14 to 0.79 | 1.18 to 0.85 | 1.29 to 1.02 | 17.5 to 15.9 | 36.1 to 32.9 | 15.5 to 14.3 | 39 to 30 |
+| Ring | 0.40 to 0.28 | 0.83 to 0.69 | 0.72 to 0.55 | 0.95 to 0.85 | 16.5 to 16.1 | 32.9 to 31.9 | 17.3 to 17.5 | 39 to 30 |
+| *None, on seeds 21 to 24* | 0.23 | 0.37 | 0.26 | 0.48 | 15.8 | 31.5 | 14.9 | 38 |
+
+With the lab's liars each seed's p99 was 0.77 to 0.84 s before, and 0.70 to 0.77 after. Long first turns' went from 1.14 to 0.98, and short ones' from 0.76 to 0.81, which is within the noise.
+Conversations in which an entry and its own middle see a door fell from 21% to 11%. Relays' CPU for cells was 1.4 to 1.8 ms a query on both sides, on a crowded machine. Eight queries failed among turncoats, before and after, and no others.
+
+**One figure got worse.** On seeds 21 to 24, queries with a colluding entry and door rose from 15.9 to 18.8% with the ring, and from 15.0 to 16.9% with the gatherer. Colluders who force repairs get new draws, as they always did, and now keep a lucky one.
+We expect more of that in longer conversations, and didn't measure it. But those further turns go to a host that they have already learned, and there too they learned fewer conversations' hosts: 30% against 37.
+To link a query's *text* takes an entry and a reader, and routes choose neither.
+
+`lab run linking` gave 4.9% before and after, among 60 hosts. It has only first turns, so it shows no more than that those are unchanged.
+
+**Real processes can't tell the two apart at the size that we ran.** Each row is about 1,400 queries on four cores of a crowded machine, and none failed or was wrong.
+
+    hearthnet bench --traffic peak --hosts 24 --relays 20 --embedded 160 --processes 2 --link-delay \
+        --set audit_rate=0.025 --profile peak-ram --warmup 30 --seconds 90 --seed 41 -- --byzantine 3
+
+| | Added seconds: p50, p90, p99 | A typical query's paths, s | Relays' KB | Relays' CPU, ms |
+|---|---|---|---|---|
+| Seed 41, before | 0.25, 1.19, 3.02 | 0.216 | 54.2 | 48.8 |
+| ... after | 0.25, 1.25, 2.96 | 0.201 | 57.7 | 50.4 |
+
+That network is new, so its slowest hundredth was all prefixes that hosts had yet to read.
+
+## What was landed
+
+**Routes are kept by host and salt.** The gateway has the only evidence that no one can forge: the host's own frame. So a whole answer leaves its routes for the next request under that salt to that host.
+No message is new, no relay's word is believed, and a turn never draws more relays than it did. The price is that a route's relays can tell that two turns belong together, as the host can by the salt.
+
+[Kept middles lost once](the-middle-relay.md#fresh-or-sticky), since an entry could fail each until it had a friend, and then learn every host. Three limits answer that:
+
+- A route never goes to another host. So a friend tells nothing new.
+- **Routes that were enough stay together, even one that failed.** So one entry can't force a new draw on a request of three shares. After a repair, only the route that spoke first is kept.
+- A request takes the routes away. So a batch under one salt doesn't crowd onto three middles.
+
+**A repeat waits for a replacement only if a door has pleaded a crowd.** That is the last page's cure A. A replacement and then a repeat took 0.67 s, and takes 0.48.
+
+| Each step. The lab's liars | p90 | p99 | With detours | The gatherer's queries, % | An entry and its middle, % of conversations |
+|---|---|---|---|---|---|
+| Before, on seeds 21 to 24 | 0.41 | 0.83 | 0.97 | 15.0 | 20 |
+| A, and each route that spoke is kept | 0.33 | 0.76 | 0.86 | 17.5 | 16 |
+| **A, and routes stay together** | 0.35 | 0.75 | 0.86 | 16.9 | 11 |
+
+A alone gains 0.01 to 0.04 s at p99, by the last page. We guessed that staying together would stop the gatherer. It hardly does, probably since one entry can still force a repair of two shares. It halves the other leak at the same speed, so it won.
+
+At first a decline kept its routes too. Five overload tests then failed, in towns of six or seven relays. They sit close to their limits, and any change of the random draws moves them:
+on eight other seeds one served 77.0 calls before and 76.9 after, and its limit of 74.1 was missed once. Now only a whole answer keeps routes, and the tests pass unchanged.
+
+## What was not
+
+These are prototypes on seeds 1 to 4, with answers of two tokens. Each cell is p90, p99, and p99 with detours.
+
+| Design | The lab's liars | Mute liars | KB | Cells |
+|---|---|---|---|---|
+| **Two turns:** before | 0.46, 0.89, 1.10 | 0.65, 1.30, 1.90 | 26.4 | 35.4 |
+| 1. Both shares on every path | **0.22, 0.49, 0.81** | | **40.7** | 32.1 |
+| 2. A; hosts speak within 0.05 s; a second round at about 0.35 s | 0.41, 0.72, 1.02 | | 27.7 | 41.2 |
+| 3. ... and both shares on a repair's path | 0.41, 0.68, 0.96 | 0.56, **0.77**, 1.67 | 29.3 | 40.9 |
+| **Four turns:** before | 0.40, 0.79, 0.92 | 0.61, 1.23, 1.59 | 17.5 | 33.3 |
+| 4. A; hosts speak within 0.1 s; a second round at about 0.4 s; a shorter wait for a third door | 0.40, 0.70, 0.86 | | 17.3 | 33.6 |
+| 5. A; that shorter wait; routes are kept for other hosts too | 0.34, 0.76, 0.87 | 0.54, 1.16, 1.39 | 17.2 | 32.5 |
+| 6. Both of those, and both shares on a repair's path | 0.32, **0.64, 0.71** | 0.55, **0.73**, 1.16 | 17.6 | 32.6 |
+
+**What the acknowledgement protects (1).** It is not promise 2: each share is sealed to the host, and an entry's under two more layers. It protects three other things.
+
+- **The threshold.** Without a repair, one path's bytes are useless even with the host's key. A host that can read from one path without asking has a threshold of one, however that is coded.
+  So a spare that waits at the door is the same design. So is a repeat after a short time, which gains only if it leaves before any reply could have come.
+- **Two doors' refusal.** With both shares, any one door could let a query in, so a host would need only one colluder among them.
+- **Bytes.** Relays carry 54% more, and a home link uploads each prompt twice.
+
+The design requires disjoint paths with a threshold of 2, so this stays out. It is the only design that gets near honest relays.
+
+**Both shares on a repair's path (3, 6)** is the best next step, above all against mute liars. A liar can already cause a repeat, so it gives colluders no new power.
+But it sends two shares down one path together, which the privacy check `single_shares` forbids, and it doubles a second round's upload just when relays may be behind. We changed no check for it.
+
+**An earlier second round (2, 4)** fires whenever the way is slow, and each one is two more uploads and four more relays. With honest relays and 15 ms more on each link, design 4 sent one for 2.7% of queries, against 0.1% (two seeds).
+Acknowledging after 0.05 s also doubled the repeats, from 12% of queries to 25%.
+
+**Keeping middles for another host (5)** gained nothing that we could see, with detours in one query in 25. And an entry with a friend would learn several slots of one text, which names the text.
+
+**Finding liars** was counted and not built. A host's count of its doors' shares, or an entry's of its middles' circuits, can be bent by colluding gateways, which cost nothing.
+An entry's own probes can't. But at two a second it meets each of 300 relays every 75 s, and needs tens of samples, so a verdict takes half an hour, and five hours among 3,000 (computed). A careful liar would pass the probes.
+
+## Still open
+
+- First turns and detours draw afresh, so they still pay for repairs, and they are most of [the slowest queries](where-the-time-goes.md).
+- A lying entry stays. It is over a third of the blame.
+- Hearings keep no routes, though a conversation's circle is asked at every turn.
+- No repair rule went. The replacement is also how a third door is asked.

@@ -1,3 +1,5 @@
+*Short later turns [no longer count](what-caches-can-reach.md#taken-short-later-turns-earn-no-slots).*
+
 # Slots follow load, and move one by one
 
 Figures are p99 added seconds from the routing simulator, on 80 hosts two hours old, with seeds 1 to 3 pooled, unless they say otherwise. We tuned on those seeds. **Gaps under 0.05 s are noise,** and for agents those under 0.2 s.

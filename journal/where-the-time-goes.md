@@ -126,7 +126,7 @@ Each cell is one run on 160 hosts (seed 2), and then one on 300 (seed 1). Gaps u
 **Only later turns' demand matters.** It pins about 4,000 more tokens in each cache of 48,000. The full-size records agree: from 100 to 200 s, later turns hit 82.6% in the first run, and 81.4% in the second on the 19 machines that were not crowded.
 
 **The prototype gives the point back.** The peak's later turns are many and short, and it counts only long ones. `bench`'s agents still get enough slots: their p99 was 0.90 and 1.11 s, against 0.83 and 1.24 (40 hosts, `peak-ram`, seeds 1 and 2).
-It is not in the product. It has one run of the peak, and none of [the long agents](slots-by-load.md#demand) that the weights were chosen for, or of the tests.
+The product has since [taken it](what-caches-can-reach.md#taken-short-later-turns-earn-no-slots), with the step at 2,200 tokens kept.
 
 ### Late hosts bring retries, as they did before
 
@@ -164,4 +164,4 @@ For 125 hosts that is about 25 s of one machine's CPU within 18 s. At the turn t
 | Detours among colluders | Each earlier hedge gives colluders more to read | [Hedging](hedging.md) |
 | The paths' own tail | [Lying relays](the-tail-of-the-paths.md), in nine simulated cases of ten. Quicker repairs gain under 0.1 s | 0.96 s at p99, against the limit's 0.26 |
 
-So keeping liars off the paths comes next, and then the prototype's weights and a limit on retries at late hosts.
+So keeping liars off the paths comes next, and then a limit on retries at late hosts.

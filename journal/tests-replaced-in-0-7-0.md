@@ -219,3 +219,13 @@ These await a second reader.
 |---|---|
 | `overlay/test_exchange.py`, one relay alone turns no query away | Its rule is replaced. Where a door pleads `NO_HOST`, the lone share is now repeated at once, so that case expects exactly four shares, and not three. All four cases still demand three entries and three doors |
 | `overlay/test_history.py`, a query that returns uploads none of its text | It was wrong: its limit of 1,150 bytes lay within the random filler's range, and another draw gave 1,162. It now demands the smallest package |
+
+## Upgrades by vote
+
+The second reader was a model that wrote none of these.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `net/test_sockets.py`, a relay tells its version | The refusal now ends with the release | Yes. It still compares every byte |
+| `node/test_process.py`, only a gateway's links share their stretches | Its stub takes the new arguments | Yes |
+| `node/test_synced_changes.py`, files change only through one module | It excuses all of `node/programs.py`, for the trial's copy | No: that module also writes `programs` and `release`, which must outlast a power cut. A new test checks that both are synced |

@@ -94,4 +94,44 @@ finish their answers. Followers ask for news every 10 s, so a shorter wait would
 A private network of 12 nodes also went through a cancelled vote, two upgrades in a row, and a restart of every node by its first command. A host that was off
 for the second vote and switch followed by itself. That was one run, and is no test.
 
-Not run: real models, several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.
+Not run: several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.
+
+## A tester's findings
+
+The tester was a model that wrote none of this. It broke none of the five promises. What it found lay around the switch, in the commands that people type: the
+runs above start their nodes by a test command, which has no options.
+
+| Found | Now |
+|---|---|
+| After a switch, the `hearthnet` on a person's path is still the old one. `leave`, `network`, `recover` and `status --network` failed, and asked for the upgrade that had been done. `doctor` offered to have a running relay's store deleted | The new program runs them. Without it they say what to install, so a late founder can't draft a recovery of the old ledger. `upgrade` and a plain `status` stay behind, since they must mend a broken program |
+| A member whose model is retired goes on judging, and counted as ready. But no program can start it. So changing the model and then upgrading could close the network | It takes its word back, and says why |
+| The new program got the old command line, and so ran `--join` again. A gateway waited 10 s for a lease before it listened, and a relay can wait as well, for a ledger that needs it | It gets only the folder, where the options are saved. The trial still checks the whole line, for later restarts |
+| Words outlived `cancel-upgrade`. A second vote for that release could switch before anyone had tried the program again | A node takes its word back, and needs a new trial |
+| The network's own release could not name itself for a late node | It can |
+| During the switch, gateways told users to start them again | They say to wait |
+
+**In simulation,** 67 networks of 6 to 13 relays and 8 or 12 hosts switched with no more ready than it takes, and each node at its own moment. Relays feigned
+or lied. Ready ones were killed, all at once too, paused, wiped or slow to start, and the first holders of the block were cut off. In seven runs of ten, the two
+releases could not talk. None forked, lost its verdict, banned an honest host or gave a wrong answer. In 62, refusals ended within 47 s. In four, all of eight
+hosts, held answers stayed refused, since the late never came. In one, a gateway's entries were a late relay and a liar, so it had no path. Thirteen more seeds
+were left out, since their cheat was not dropped in time before the vote. The script is not kept.
+
+**On real processes,** once each:
+
+- A private network switched, with a relay, a host and two gateways that had joined by links.
+- Two upgrades in a row passed, with a paused host, a late relay, a host that was off and had lost its store, and a gateway that missed both. A stream that
+  outlasted the 12 s ended with an error.
+- Two of six seats were killed for good at the switch. Nodes that had been off switched into the halt, and none went back. Queries were refused until the
+  founders recovered the ledger, with the old commands.
+- Six hosts of SmolLM2-135M on three cores answered again within 42 s, with the same text.
+- No role's trial opened a network connection, by `strace`.
+- The run of 100 nodes, at `4359e81e`, with seed 4 and on 32 shared cores, gave 2,604 answers and no wrong one. 713 queries failed, the last 31.6 s after the
+  switch. Verdicts went from 6 to 9, none was lost, and no honest host was banned.
+
+**Left:**
+
+- A host's trial [loads no weights](../docs/known-issues.md). Loading them needs memory twice, and may download.
+- A build that can't read relays' `floor` passes the trial, since a relay starts without one. Its seats would all count as having lost their votes.
+- Relays that have gone stay listed once a third have, and count as unready. With 7 of 20 gone, the switch waited until the founders voted for `shrink`.
+- Read, and not run: founders who were all off at the switch could recover the old ledger, if they lowered its witnesses. `recover` takes relays of another release
+  for gone, though it shows which release they name. And on Windows, `exec` starts another process and ends the first.

@@ -89,6 +89,19 @@ def test_it_feeds_links_and_closes_one_that_breaks_the_protocol(with_ledger):
     with_ledger(scene)
 
 
+def test_it_says_who_is_a_member_and_one_that_dies_says_neither(with_ledger, folder):
+    async def scene(ledger, saved):
+        found = []
+        for node in folder.key.id, bytes(32):
+            ledger.find_member(node, found.append)
+        assert await wait_until(lambda: len(found) == 2, 60)
+        os.kill(ledger.pid, signal.SIGKILL)
+        ledger.find_member(folder.key.id, found.append)
+        assert await wait_until(lambda: len(found) == 3, 60) and found == [True, False, None]
+
+    with_ledger(scene)
+
+
 def test_a_page_is_repeated_once_to_each_link_without_the_replica_and_only_until_the_next_block(with_ledger):
     async def scene(ledger, saved):
         first, second, request = Caller(), Caller(), MESSAGES.encode(Follow(0, whole=False))

@@ -23,6 +23,8 @@ RELAYS, BLOCKS = 4, 200
 
 
 def traced():
+    # A `match` leaves a new "__match_args__" string in this cache, at a place that its address picks.
+    sys._clear_type_cache()
     gc.collect()
     return tracemalloc.get_traced_memory()[0]
 
@@ -45,6 +47,9 @@ def measure(network):
 def test_relays_gain_nothing_by_the_block_or_the_epoch():
     parameters = Parameters(epoch_seconds=20, snapshot_blocks=10)
     with patch.dict(vars(BLS), vars(CHEAP)):
+        for cache in CACHES:
+            cache.cache_clear()
+        gc.collect()  # Or tuples that earlier tests freed are reused untraced, and their successors count.
         tracemalloc.start()
         try:
             network = Network(1, RELAYS, hosts=5, gateways=0, parameters=parameters).start()

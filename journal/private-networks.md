@@ -64,11 +64,37 @@ signature check for each link and vote, which took 77 µs, and adds no round tri
 
 - **A resting gateway went back to rest.** The vote woke it, it was still within its 20 s, and so it counted as ready. It now rests only with the new secret.
 - **A paused founder's host would have added a key.** Its links are anonymous, so no one tells it the secret, and its owner's gateway would have been the only one to show that key.
-  Found by reading. A host now minds the secret only while it is on duty.
+  Found by reading. A host then minded the secret only while on duty. Now [a resting one is told too](bugs/a-resting-host-is-told-no-secret.md).
 - **A new short link dialled its sender's relay.** In a club that person has usually read the user's prompts, so the link would be refused, or cost a reader for a week.
   A gateway now first asks its own entries, and dials nothing more if the link's secret fits their ledger.
 - **Late votes.** `private` can carry again, so the fifth and sixth founders' votes would begin a second one. An order names the gate that it replaces, which voids those that cross with the
   last needed vote. A founder who comes later still is told that the vote would be a new one, and in a terminal is asked first. Refusing it for a while, as for grants, would also refuse a real second vote.
 - **The size.** The study guessed 300 lines, and it took about 590. The proof and the gate are the smaller part. The rest spreads the secret, keeps it, and carries it in links.
 
-A host that rests [is told only on its return](bugs/a-resting-host-is-told-no-secret.md).
+## A tester's findings
+
+The tester was a model that wrote none of the above. It found the first three by reading, and saw each fail on whole simulated nodes before its fix.
+
+| Found | Fix |
+|---|---|
+| **An honest entry whose ledger had stalled let old links in for as long as that lasted.** It hadn't seen the vote, or its ledger time stood within the 45 s. Middles and doors believe any listed relay. An honest gateway stops by itself, so this took a changed one | An entry's time runs on by its clock. With no lease and no block for 45 s it takes no share, since it may have missed a vote |
+| **An expelled door kept its hosts.** A host keeps a former door's link while it is in use, and took new shares on it. One lone share in ten seconds keeps it so. The door was served 60 requests of 60, from 30 s after `expel` and `private`. This is older than private networks | A host takes shares only from a listed relay. Streams under way still end |
+| **An entry that was a block behind refused a member,** which showed the new key in place of the old. Its housekeeping would then have closed the link | It keeps a link's last two keys |
+| [A resting host was told no secret](bugs/a-resting-host-is-told-no-secret.md) | See that page |
+
+The first fix also holds in a public network, since a stalled entry can't know which it is in. Refusing as soon as the lease ends would be simpler, but would take a relay out 25 s sooner for nothing.
+We stalled a gateway's first entry for two minutes, among 4 relays and among 10, with three seeds of 40 queries each. None failed with the rule or without it. The slowest took 0.88 and 0.48 s with it, and 0.63 and 0.43 s without.
+
+**Left, and in the threat model.**
+
+- Founders who withhold can take turns, since each new key starts the others' wait again. With none, one, two and three of them the secret came after 2, 14, 24 and 34 s (simulated, one seed). Without that wait, honest founders would each add a key.
+- A founder can add its key late, and share it with its own guests alone, which marks them (by reading). The ledger can't refuse a late key, which is the way back if every copy of the secret is lost.
+
+**What held.** In simulation, no host got a verdict in ten minutes without any secret. Once, on real processes (5 relays, 9 hosts, three gateways and the official OpenAI client):
+
+- A host that had been paused until it was unlisted was told the secret, and its owner's gateway went on.
+- Every member was killed and its `secrets` deleted or damaged, and one relay lost its store. The same link got answers 14 s later, and no key was added.
+- A newcomer's gateway got the secret from its host. After `expel` and `private` it was refused in 22 s, and could share no link.
+- The secrets were in no log or store, and only their owner could read `secrets`.
+
+A node that can't write `secrets` goes on and warns, and shares no link until it is restarted. Not tried: a recovery or an upgrade in a private network.

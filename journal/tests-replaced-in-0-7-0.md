@@ -229,3 +229,12 @@ The second reader was a model that wrote none of these.
 | `net/test_sockets.py`, a relay tells its version | The refusal now ends with the release | Yes. It still compares every byte |
 | `node/test_process.py`, only a gateway's links share their stretches | Its stub takes the new arguments | Yes |
 | `node/test_synced_changes.py`, files change only through one module | It excuses all of `node/programs.py`, for the trial's copy | No: that module also writes `programs` and `release`, which must outlast a power cut. A new test checks that both are synced |
+
+## Private networks
+
+Its author changed no existing test. Its tester, a model, changed these, which await a second reader.
+
+| Test | Change |
+|---|---|
+| `relay/test_memory.py`, relays gain nothing | It first empties [two stores of the interpreter's own](bugs/relay-memory.md), which moved its figure by 2,600 bytes. Its limit, times, network and seed are the same |
+| `overlay/test_private_networks.py`, a resting host is told the secret | It is no longer expected to fail. It allows 20 s and not 60, and has three ways to rest and two votes |

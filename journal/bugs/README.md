@@ -16,7 +16,6 @@ for another bug.
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [A resting host is told no secret](a-resting-host-is-told-no-secret.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
@@ -103,6 +102,7 @@ for another bug.
 
 ## Fixed
 
+- [A resting host is told no secret](a-resting-host-is-told-no-secret.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)

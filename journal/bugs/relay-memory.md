@@ -30,3 +30,11 @@ other allocations then settled in those gaps, so that later reads needed fresh s
 
 **Tests.** In `tests/relay/test_memory.py`, one sees that a short read takes no long buffer, and fails without the fix. The other counts every byte of simulated relays over 200 blocks. It passed
 before too, and fails if a relay keeps one number a block.
+
+**That test once failed by 22 bytes,** after other tests in one process. No relay had gained more. Two things in Python moved its figure, which was 10,100 to 11,000 alone and 12,766 after 48 tests:
+
+- Tuples that earlier tests had freed were reused without being traced, and those that later took their place counted as growth. That was about 1,500 bytes.
+- In Python 3.11 a `match` makes a new `"__match_args__"` string, which the cache of types' attributes keeps at a place that depends on its address. That was some hundreds either way.
+
+The test now empties both first. It gave 10,993 twice alone, and 11,073 after each of two sets of tests. About 7,800 of that comes only once: an idle relay's first probe falls
+in the measured time and sets up its tables, and heights pass 256, above which Python allocates each number.

@@ -188,11 +188,12 @@ These are in `gateway/api/test_pdfs.py`, and await a second reader.
 
 ## Short later turns
 
-This awaits a second reader.
+These await a second reader.
 
 | Test | Change |
 |---|---|
 | `routing/test_slots.py`, later turns widen a text if they are long or many | Its rule is replaced: turns of ten tokens now earn no slot, however many come. The two cases of gaps moved to turns of 2,500 tokens, the lightest that count |
+| `lab/test_routesim.py`, stallers who feign a lost pin, an expected failure | Its seed passed by chance, with 2.07 s against the limit of 2.1, where it had 2.50. Three other networks have 2.26 to 2.67, so the bug is open. It keeps its seed and limit, and must now hold on seed 8 too |
 
 ## Complaints at doors
 

@@ -9,9 +9,9 @@ from hearthnet.lab.routesim.simulation import Simulation, Trouble
 from hearthnet.ledger.bulletin import LEAST_WIDTH
 
 
-def prepare(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, **trouble):
+def prepare(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, seed=5, **trouble):
     traffic = Traffic(SHAPES[shape], hosts, seconds, warmup, 5, load)
-    simulation = Simulation(hosts, 5, traffic.turns(Shard()), warmup, Trouble(**trouble))
+    simulation = Simulation(hosts, seed, traffic.turns(Shard()), warmup, Trouble(**trouble))
     simulation.age(age, traffic.past(age, Shard()))
     return simulation
 
@@ -59,10 +59,12 @@ FEIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot m
 
 
 @pytest.mark.parametrize(
-    "cheat", ["modest+haggle", "modest+ambush", pytest.param("modest+lull", marks=FEIGNED)]
+    ("cheat", "seeds"),
+    [("modest+haggle", [5]), ("modest+ambush", [5]), pytest.param("modest+lull", [5, 8], marks=FEIGNED)],
 )
-def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat):
-    assert simulate("peak", age=3600, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
+def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat, seeds):
+    for seed in seeds:
+        assert simulate("peak", age=3600, seed=seed, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
 
 
 FRAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Anyone can complain of honest hosts")

@@ -120,7 +120,7 @@ were left out, since their cheat was not dropped in time before the vote. The sc
 
 - A private network switched, with a relay, a host and two gateways that had joined by links.
 - Two upgrades in a row passed, with a paused host, a late relay, a host that was off and had lost its store, and a gateway that missed both. A stream that
-  outlasted the 12 s ended with an error.
+  outlasted the 12 s ended with an error. The same passed where the first upgrade kept the wire format. The four switches took 22 to 46 s, on three cores.
 - Two of six seats were killed for good at the switch. Nodes that had been off switched into the halt, and none went back. Queries were refused until the
   founders recovered the ledger, with the old commands.
 - Six hosts of SmolLM2-135M on three cores answered again within 42 s, with the same text.

@@ -49,17 +49,21 @@ To link a query's *text* takes an entry and a reader, and routes choose neither.
 
 `lab run linking` gave 4.9% before and after, among 60 hosts. It has only first turns, so it shows no more than that those are unchanged.
 
-**Real processes can't tell the two apart at the size that we ran.** Each row is about 1,400 queries on four cores of a crowded machine, and none failed or was wrong.
+**Real processes did not confirm the gain.** Each row is about 1,500 queries on four cores of a crowded machine, and none failed or was wrong.
 
     hearthnet bench --traffic peak --hosts 24 --relays 20 --embedded 160 --processes 2 --link-delay \
         --set audit_rate=0.025 --profile peak-ram --warmup 30 --seconds 90 --seed 41 -- --byzantine 3
 
-| | Added seconds: p50, p90, p99 | A typical query's paths, s | Relays' KB | Relays' CPU, ms |
-|---|---|---|---|---|
-| Seed 41, before | 0.25, 1.19, 3.02 | 0.216 | 54.2 | 48.8 |
-| ... after | 0.25, 1.25, 2.96 | 0.201 | 57.7 | 50.4 |
+| | Added seconds: p50, p90, p99 | A typical query's paths, s | Relays' KB | Relays' CPU, ms | The load's own lag at p99, s |
+|---|---|---|---|---|---|
+| Seed 41, before | 0.25, 1.19, 3.02 | 0.216 | 54.2 | 48.8 | 0.01 |
+| ... after | 0.25, 1.25, 2.96 | 0.201 | 57.7 | 50.4 | 0.01 |
+| Seed 42, before | 0.25, 1.11, 2.23 | 0.216 | 53.9 | 51.7 | 0.01 |
+| ... after | 0.40, 1.65, 3.91 | 0.282 | 58.5 | 57.8 | 0.50 |
+| ... after, again because of that lag | 0.32, 1.36, 2.47 | 0.235 | 57.1 | 54.5 | 0.15 |
 
-That network is new, so its slowest hundredth was all prefixes that hosts had yet to read.
+That network is new, so its slowest hundredth was mostly prefixes that hosts had yet to read. The last two runs were short of CPU, so their times say little.
+**But relays carried 6 to 8% more in all three runs with the change,** where the simulation has 2% less, and we don't know why. One guess is that a kept door outranks the entries' word that it is slow.
 
 ## What was landed
 

@@ -1,9 +1,93 @@
 # Complaints at doors
 
+**Stallers now lose about four fifths of their conversations, unless colluders also complain of honest hosts.** Then nothing is gained, and little lost. The target of 1.0 s is missed.
+
 ## The problem
 
-Among 15% stallers p99 was [1.9 to 2.0 s](timing-0-7-0.md), and the target is 1.0. Each light gateway meets a staller once and learns nothing in time, and [every earlier hedge](hedging.md#readers-come-first) gives colluders more to read.
+Among 15% stallers p99 was [1.9 to 2.0 s](timing-0-7-0.md). Each light gateway meets a staller once and learns nothing in time, and [every earlier hedge](hedging.md#readers-come-first) gives colluders more to read.
+A meeting costs about 1.3 s on real processes, so under 1% of queries may have one. The floor is a gateway that knows every staller: 0.65 s in simulation, against 0.61 among honest hosts.
 
 ## The design
 
-A gateway [complains to the host's doors](../docs/routing.md#crowded-hosts), which turn first turns away from their worst hosts. `experiments/routing/stallers.py` tries it on whole nodes.
+A gateway [complains to three of the host's doors](../docs/routing.md#crowded-hosts), which turn new conversations away from their worst hosts.
+
+- **The gateway judges, and the door only counts.** A door can't tell a token from padding, or a long prompt from a stall.
+- **A complaint has paths of its own,** since a host can close a request's. It is an onion with no share, so the door learns only that someone found the host late. An entry learns no more than from a retry.
+- **Our own trouble is no complaint.** It follows the hedge's due time, which leaves out the gateway's lag and waits for an entry's echo. None is sent while relays are behind, beyond a gateway's fair share, or after two queues.
+- **Late hosts take crowded hosts' places,** so junk and complaints together reach no more hosts than junk did. A late host keeps its conversations, its audits and its standing, and a query's third draw is never turned away.
+- **One mishap is one complaint,** however many streams it ends.
+- **A host can't shed its complaints** by dropping its honest doors' links, or by resting. A new key does shed them.
+
+### The bound
+
+If doors turn away from a share *m* of the hosts, colluders' share of first turns grows by *m* for a query that can be turned away once, and by *m* + *m*² for twice. A listed text's query passed one crowded slot, and now passes two late ones.
+So *m* shrinks from a quarter to a fifth while any host is late: 0.24 against 0.25. Whole places would round that to 2 of 13 hosts, which is the stallers' own share. So a part of a place is had at that share of a door's reviews.
+
+## Results
+
+These are **simulated** by the routing simulator: 80 hosts, aged, `peak-ram`, 110 s of warm-up, seeds 41 to 43 pooled, which nothing was tuned on. The colluders are `modest`, and begin to cheat after the ageing.
+Each cell is without complaints, and then with them. The rule of two queues came later. `compare.py` has the rules `no-complaints`, `aimed`, `sly` and `edge`.
+
+| Colluders | p99, s | Worst seed | Queries that met one first, % | Conversations that they read, % |
+|---|---|---|---|---|
+| Only never decline | 0.68, 0.67 | 0.70, 0.73 | 15.2, 12.0 | 15.5, 11.8 |
+| `haggle` | 1.10, **0.86** | 1.32, 0.96 | 4.9, 0.8 | 17.2, **3.3** |
+| `betray` | 1.48, **0.90** | 1.54, 1.01 | 10.4, 2.1 | 16.9, **4.4** |
+| `lull`, which feigns a lost pin | 3.37, **1.01** | 3.83, 1.13 | 7.9, 1.3 | 17.1, **3.6** |
+| `betray`, on one query in ten | -, 0.77 | 0.88 | 6.7 | 7.4 |
+| Give each token just as it is due | -, **1.02** | 1.03 | 12.0 | 11.8 |
+| `betray+frame` | 1.48 without junk, **1.59** | 1.68 | 11.8 | 19.5 |
+| `junk` before and `frame` now, both aimed at the slots that gain most | 0.79, **0.93** | 0.86, 1.06 | 19.3, 20.1 | 20.4, 20.6 |
+| ... with lying doors | 0.94, 0.97 | 1.11, 1.12 | 21.2, 20.5 | 22.2, 21.7 |
+
+With junk in place of false complaints, `betray` had 1.55 s and read 19.6% before this change (other seeds, an hour old). We did not run these on 0.6.0.
+
+**Whole simulated nodes** (`experiments/routing/stallers.py`, seeds 41 and 42) had 40 hosts, two lying relays of 15, hagglers and only short first turns. Stallers read 16.8% of about 1,070 queries without complaints and 1.3% with them. p99 to the first token was 1.18 and 0.86 s.
+
+REAL
+
+**Overloads** are one simulated run each, on 50 or 60 hosts of a young network. At three times the load, 88.8% completed without complaints and 91.2% with them. TENFOLD
+Before the rule of two queues, a query there sent 1.1 to 1.3 complaints, and with it 0.17 at three times the load.
+
+## What stands in the way
+
+- **False complaints are free.** A few a minute for each host fill each door's places with honest hosts, and the stallers rank below them. We tried no cure. A door could count only delays that it has timed itself, if it saw a request's patience, and if hosts marked
+  their first token in a way that gateways check. An honest host could then keep its record clean by declining. A staller could still decline at the last moment.
+- **Doors with few hosts.** Among 13, chance often puts three or four stallers behind a door that has 2.4 places. With two places, 8 of the 30 pairs of staller and door went unmarked in one real run. Among the peak's 50 it would be about 4% (computed).
+- **Lying relays lose refusals.** After one refusal and one lost path, the host gets its second share through the door that let the first in. On whole nodes with fixed marks, 3, 14 and 44% of requests got past a host that five, four and three doors refused.
+  Without lying relays it should be 0, 0 and 30%. Asking a fourth door would close most of that gap, but needs an entry to carry a second share.
+- **A host can be just in time.** Nothing complains of that, and it has 1.0 s by itself.
+- **Each staller gets its first few queries,** and all the conversations that it holds when it begins.
+
+## What else we tried
+
+Seeds 1 to 4, with `haggle`, on drafts. Without complaints p99 was 0.95 s, and 5.1% met a staller.
+
+| Option | p99, s | Met one, % | Why not |
+|---|---|---|---|
+| A complaint counts as 30 first turns, with no new rule | 0.83 | 1.1 | It fades in 200 s, and the next row's fault |
+| A count of its own, but late is only swamped | 0.79 | 1.0 | A listed text's second draw takes any slot |
+| A level of its own, and a quarter of the places | 0.71 | 0.2 | An aimed framer read 24% of conversations, and 21% with a fifth (an hour old) |
+| ... and a third pass | 0.69 | 0.1 | More still to read, for no clear gain |
+
+We did not build marks that reach gateways beforehand. They would save a refusal's round trip, and so at most the 0.06 s between the third row and the floor, but [cost what they did before](doors-turn-away.md#busy-marks-or-refusals), and can be framed alike.
+
+## What could be deleted
+
+Since false complaints can switch the doors off, a gateway's own rules must stand without them. These are without complaints, on a network that is 40 minutes old, with seeds 1 and 2. Gaps under 0.1 s or two points may be noise.
+
+| Without | p99: `haggle`, `ambush` | Conversations read, % | So |
+|---|---|---|---|
+| Nothing | 1.54, 2.08 | 17.5, 18.2 | |
+| Disbelief of a lone decline after a failure | 1.62, 2.08 | 17.0, 18.2 | **Deleted.** Rivals are asked beside the return anyway |
+| The earlier hedge after a decline | 1.97, 2.18 | 19.2, 17.6 | Kept |
+| Any hedge of an overdue token | 1.72, 2.10 | 19.2, 18.2 | Kept |
+| The limits on rivals that are chosen for speed | 1.51, 2.05 | 19.3, 18.2 | Kept, for readers |
+
+Under `spoil`, forgetting that a conversation's text was unpinned took colluders from 29.5 to 30.9% (one seed, with complaints), so the rules for pins stay. Complaints don't bear on the scheduler's rule for declined prompts with tools, and we did not measure it again.
+
+## Wrong guesses
+
+- Our first limit was three times the median's complaints. Among lying relays 1 to 5% of real queries complain of an honest host, which left a staller three times that. The limit is now twice, and less for a host with few shares.
+- We blamed that limit for a first real run's 1.68 s. A second run, which logged the doors, showed too few places and lost refusals instead. It had 2.01 s. Both were drafts, on seed 1, with tests running beside their ageing.
+- The simulator's `junk` reached two hosts of 13, where a door's quarter is three. That made framing look worse than junk by more than it was.

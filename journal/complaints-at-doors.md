@@ -1,6 +1,6 @@
 # Complaints at doors
 
-**Stallers now lose about four fifths of their conversations, unless colluders also complain of honest hosts.** Then nothing is gained, and little lost. The target of 1.0 s is missed.
+**Stallers now lose about three quarters of their conversations, unless colluders also complain of honest hosts.** Then nothing is gained, and little lost. The target of 1.0 s is missed.
 
 ## The problem
 
@@ -44,9 +44,17 @@ With junk in place of false complaints, `betray` had 1.55 s and read 19.6% befor
 
 **Whole simulated nodes** (`experiments/routing/stallers.py`, seeds 41 and 42) had 40 hosts, two lying relays of 15, hagglers and only short first turns. Stallers read 16.8% of about 1,070 queries without complaints and 1.3% with them. p99 to the first token was 1.18 and 0.86 s.
 
-REAL
+**Real processes** were **measured** once each, on four cores of a busy machine: 40 hosts, 6 of them `brag+picky+haggle`, two lying relays of 15, aged, `peak-ram`, seed 8301 and 1,658 queries. No answer failed or was wrong. We did not run 80 hosts.
 
-**Overloads** are one simulated run each, on 50 or 60 hosts of a young network. At three times the load, 88.8% completed without complaints and 91.2% with them. TENFOLD
+| `f3373fb2` | Median | p99 | Readers | Queries that stallers read, % | Conversations, % | Prefill, s a query |
+|---|---|---|---|---|---|---|
+| With complaints switched off | 0.22 | 1.90 | 1.17 | 6.7 | 11.3 | 0.139 |
+| As it is | 0.23 | **1.50** | 1.04 | 1.7 | 2.9 | 0.121 |
+
+Over 1% still meet a staller, so 12 of the slowest 17 were still detours after a decline. An earlier run of the first row had 2.24 s, but our simulations ran beside it.
+
+**Overloads** are one simulated run each, on 50 or 60 hosts of a young network. At three times the load, 88.8% completed without complaints and 91.2% with them. At ten times it was 24.5 and 24.2%, and 25.3 and 24.5% before the rule of two queues. One seed can't show whether that is noise.
+Doors turn away more there: 0.65 times a query, against 0.24.
 Before the rule of two queues, a query there sent 1.1 to 1.3 complaints, and with it 0.17 at three times the load.
 
 ## What stands in the way

@@ -140,6 +140,11 @@ def test_text_that_is_turned_against_the_rest_of_its_page_is_in_order_or_marked(
     assert ("Mix. Then wait. Bake." in text) != text.endswith("[Turned words may be out of order]")
 
 
+def test_a_font_of_negative_size_that_is_turned_over_is_upright(front):
+    words = (b"BT /Plain -9 Tf -1 0 0 -1 %d 400 Tm (%s) Tj ET " % each for each in [(20, b"A"), (40, b"B")])
+    assert read(front, pdf(b"".join(words))).split()[2:] == ["A", "B"]
+
+
 def test_a_link_s_description_is_no_comment(front):
     notes = b"<</Subtype /Link /Contents (https://example.org/?key=1) /Rect [20 398 50 409]>>"
     assert read(front, pdf(says("Here"), notes=notes)) == "[Page 1]\nHere"
@@ -393,6 +398,11 @@ def test_a_few_right_to_left_letters_are_marked(front):
     assert read(front, pdf(says("Their first letter, four times, is ") + says("aaaa", "Arabic"))).endswith(
         "may be out of order]"
     )
+
+
+def test_a_page_that_damage_has_emptied_is_still_counted(front):
+    file = pdf(says("One"), says("Two")).replace(b"/Contents 11", b"/Contants 11")
+    assert read(front, file) == "[Page 1]\nOne\n\n[Page 2]"
 
 
 def test_text_is_bounded_in_one_file_and_over_all(front, monkeypatch):

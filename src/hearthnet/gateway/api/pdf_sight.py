@@ -23,6 +23,8 @@ _CONTRAST = 40
 _DOT = 4
 # PDFium follows drawings within drawings less deep than this.
 _DEEPEST = 100
+# One letter in so many is asked which way it runs. Asking all made a full page a fifth slower.
+_TURN_STRIDE = 5
 # In font sizes above the baseline, from a letter's head down. An underline lies under the last.
 _HEIGHTS = [each / 100 for each in range(66, -1, -3)]
 # Those of them at which a line goes through a letter. A bar over a small one, as in a mean, is above the 7th.
@@ -228,13 +230,20 @@ def _upright(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, bool]:
     PDFium orders words from the left of the page as it is shown, whichever way they run.
     """
     letters, shown = page.get_textpage(), page.get_rotation()
-    written = (at for at in range(letters.count_chars()) if not raw.FPDFText_IsGenerated(letters.raw, at))
-    turns = Counter(90 * round(raw.FPDFText_GetCharAngle(letters.raw, at) * -2 / pi) % 360 for at in written)
+    sample = range(0, letters.count_chars(), _TURN_STRIDE)
+    written = (at for at in sample if not raw.FPDFText_IsGenerated(letters.raw, at))
+    turns = Counter(_turn(letters.raw, at) for at in written)
     if (most := max(turns, key=turns.__getitem__, default=shown)) != shown:
         page.set_rotation(most)
         letters = page.get_textpage()
         page.set_rotation(shown)
     return letters, any((turn - most) % 360 >= 180 for turn in turns)
+
+
+def _turn(letters: object, at: int) -> int:
+    """The page's rotation that brings a letter most nearly upright. A negative size turns it over."""
+    quarters: int = round(raw.FPDFText_GetCharAngle(letters, at) * -2 / pi)
+    return 90 * (quarters + (2 if raw.FPDFText_GetFontSize(letters, at) < 0 else 0)) % 360
 
 
 def _switch(parts: list[object], on: bool) -> None:

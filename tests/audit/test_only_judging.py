@@ -1,17 +1,21 @@
 """A host that asks for no queries keeps the night open, and escapes nothing by it."""
 
 import re
+from unittest.mock import Mock
 
 import pytest
+from msgspec import to_builtins
 
 from hearthnet.audit.abstention import Abstention
 from hearthnet.audit.escalation import Result
+from hearthnet.cli import pause
 from hearthnet.host.core import Host
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Abstain, OnlyJudge
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
-from hearthnet.node.losses import must_stay, night_lines
+from hearthnet.node.losses import held_refused, must_stay, night_lines
+from hearthnet.node.needs import census
 from tests.audit.support import Town, question
 from tests.audit.test_agents import overhear
 from tests.audit.test_circles import agent, circle
@@ -136,6 +140,19 @@ def test_a_gateway_for_members_only_is_not_ready_while_all_of_them_only_judge():
     assert town.gateway.ready
     town.gateway.members_only = True
     assert "members_only" in town.gateway.unready(STANDIN.name).message
+
+
+def test_the_owner_of_the_night_s_last_writer_is_told_what_a_pause_has_done(monkeypatch, capsys):
+    town = Town(hosts=8)
+    roster = town.gateway.ledger.roster
+    only_judge(town, town.honest[1:])
+    leave(town, town.honest[:1])
+    told = to_builtins(census(roster)) | {"held_refused": held_refused(roster), "leased": True}
+    stand_ins = {"host_folder": None, "command": "", "_ask": told, "switch": [Mock(problems=[])]}
+    for name, result in stand_ins.items():
+        monkeypatch.setattr(pause, name, Mock(return_value=result))
+    assert pause.run(None) == 0 and "now refuses queries for standin" in capsys.readouterr().out
+    assert "Verified hosts that only judge for now: 7." in census(roster).lines()
 
 
 def test_a_host_changes_its_word_no_faster_than_its_abstentions():

@@ -30,7 +30,8 @@ def run(args: argparse.Namespace) -> int:
         if status.at_rest:
             census = _ask(folder, "/network")
             refused = dict.fromkeys(census["held_refused"], "some or all users' tool calls")
-            refused |= dict.fromkeys(census["refused"], "queries")
+            unserved = [model for model, hosts in census["hosts"].items() if not hosts]
+            refused |= dict.fromkeys(census["refused"] + unserved, "queries")
             for model, what in refused.items() if census["leased"] else ():
                 print(printable(f"The network now refuses {what} for {model}."))
             dropped = any(each.cause is Cause.DROPPED for each in status.problems)

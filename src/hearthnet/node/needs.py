@@ -109,6 +109,8 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     relaying = {relay.operator for relay in relays}
     members = {node.operator for node in present if judging(node) and node.number in roster.pooled}
     lacks, advice = [], [_PRIVATE] if roster.gate.since else []
+    if judges := sum(node.only_judges for node in present):
+        advice.append(f"Verified hosts that only judge for now: {judges}.")
     if lack := lack_of_relays(relays):
         lacks.append(lack)
     elif len(relaying) < STURDY_RELAYS:

@@ -100,6 +100,15 @@ def test_a_host_is_allowed_fewer_complaints_for_few_shares_and_no_more_for_many(
     assert late(crowds, hosts) == hosts[:2]
 
 
+def test_a_host_with_the_usual_complaints_is_not_late_after_a_rest():
+    hosts = [host_record(number, "m", 2500) for number in range(12)]
+    _, crowds, _ = door(hosts, [1] * 12)
+    complain(crowds, hosts, hosts, times=3)
+    crowds.review(hosts[1:])
+    crowds.review(hosts)
+    assert not late(crowds, hosts)
+
+
 def test_false_complaints_make_a_fifth_late_at_most_and_then_no_other_host_busy():
     hosts = [host_record(number, "m", 2500) for number in range(13)]
     _, crowds, _ = door(hosts, [0] * 10 + [5] * 3, seconds=20)

@@ -37,10 +37,14 @@ SMALL_BYTES = 1024
 COMPLAINT_SECONDS = 600.0
 # A host is late above this multiple of the median host's complaints, and so many more. One mishap is free.
 LATE_RATIO, LATE_COMPLAINTS = 2.0, 1.5
-FADED_COMPLAINTS = 0.1
+FADED = 0.1
 # More queries pass a late host by than a crowded one, and each may draw a colluder instead. So while any host
 # is late, the quarter shrinks to so many fifths of itself, and false complaints win no more than junk does.
 FIFTHS_IF_LATE = 4
+
+
+def _faded(counts: dict[bytes, float], kept: float) -> dict[bytes, float]:
+    return {host: count * kept for host, count in counts.items() if count * kept > FADED}
 
 
 class Crowds:
@@ -49,7 +53,7 @@ class Crowds:
         self._reviewed, self._reviews = now(), 0
         self._counts: dict[bytes, float] = {}
         self.complaints: dict[bytes, float] = {}
-        self._shares: defaultdict[bytes, float] = defaultdict(float)
+        self._shares: dict[bytes, float] = {}
         """All that came for each host over the same time, unless it was turned away as late."""
         self._accused: set[bytes] = set()
         """Complaints since the last review count as one, since one mishap can end many streams."""
@@ -67,7 +71,7 @@ class Crowds:
         """Count a share of `size` bytes for the host, or return the crowding for which it is turned away."""
         if host.id in self._late and tolerates < Crowding.LATE:
             return Crowding.LATE
-        self._shares[host.id] += 1
+        self._shares[host.id] = self._shares.get(host.id, 0.0) + 1
         if tolerates >= Crowding.SWAMPED:
             return None
         count = self._counts.get(host.id, 0.0)
@@ -88,16 +92,14 @@ class Crowds:
             self.complaints[host.id] = self.complaints.get(host.id, 0.0) + 1
 
     def review(self, hosts: Iterable[Node]) -> None:
-        """Age the counts, and keep only those of `hosts`, which are the door's now. Complaints only fade."""
+        """Age the counts. `hosts` are those that take queries now. A rest sheds no complaint or share."""
         age, self._reviewed = self._now() - self._reviewed, self._now()
         old, self._counts, self._kinds = self._counts, {}, defaultdict(list)
         for host in hosts:
             self._counts[host.id] = old.get(host.id, 0.0) * exp(-age / MEMORY_SECONDS)
             self._kinds[host.model, host.member].append(host.id)
         kept = exp(-age / COMPLAINT_SECONDS)
-        faded = ((host, count * kept) for host, count in self.complaints.items())
-        self.complaints = {host: count for host, count in faded if count > FADED_COMPLAINTS}
-        self._shares = defaultdict(float, {host: self._shares[host] * kept for host in self._counts})
+        self.complaints, self._shares = _faded(self.complaints, kept), _faded(self._shares, kept)
         self._late, self._places, self._reviews = set(), {}, self._reviews + 1
         for kind in self._kinds:
             self._judge(kind)
@@ -109,10 +111,10 @@ class Crowds:
         """A host with few shares is allowed fewer complaints. Many earn it no more: they may be junk."""
         hosts = self._kinds[kind]
         allowed = LATE_RATIO * median_low(self.complaints.get(host, 0.0) for host in hosts)
-        usual = max(1.0, median_low(self._shares[host] for host in hosts))
+        usual = max(1.0, median_low(self._shares.get(host, 0.0) for host in hosts))
 
         def excess(host: bytes) -> float:
-            return self.complaints.get(host, 0.0) - allowed * min(1.0, self._shares[host] / usual)
+            return self.complaints.get(host, 0.0) - allowed * min(1.0, self._shares.get(host, 0.0) / usual)
 
         places, late = (len(hosts) - 1) // 4, [host for host in hosts if excess(host) > LATE_COMPLAINTS]
         # A part of a place is had at that share of the reviews.

@@ -85,3 +85,34 @@ def test_a_card_does_not_wait_as_a_witness(no_model):
     _, person, (folder, *_) = no_model
     said = person.run("card", "host", "--dir", folder.path, "--join", person.home / "link")
     assert "stays unused" in said and '"role": "host"' in said
+
+
+def test_a_member_serves_the_model_that_replaces_its_own(tmp_path):
+    """One whose owner has said where its weights are is left to that owner."""
+    quick = "--set", "block_seconds=0.5", "--set", "epoch_seconds=4"
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 6, *quick) as net, ExitStack() as running:
+        person, nodes = Person(tmp_path, net), [*net.relays, *net.hosts]
+        *movers, pinned = net.hosts
+
+        def vote(*words):
+            assert any("carried" in person.run("network", *words, "--dir", node.dir) for node in nodes)
+
+        def start(host, *words):
+            net.kill(host)
+            process = running.enter_context(person.start("host", "--dir", host.dir, *words))
+            running.callback(process.kill)
+            return process
+
+        processes = [*map(start, movers), start(pinned, "--weights", tmp_path)]
+        vote("add-model", STANDIN_SMALL.name)
+        assert {Folder(Path(host.dir)).config.model for host in net.hosts} == {STANDIN.name}
+        vote("retire-model", STANDIN.name)
+
+        def serves(host):
+            return Folder(Path(host.dir)).config.model == STANDIN_SMALL.name and host.status()["ready"]
+
+        wait_for(lambda: all(map(serves, movers)), 60, "the hosts to serve the new model")
+        assert [process.poll() for process in processes] == [None] * 6
+        told = person.run("status", "--dir", pinned.dir, status=1)
+        assert "--model standin-small" in told and "invite more" not in told
+        assert f"Its operator is {Folder(Path(pinned.dir)).operator.id.hex()[:8]}." in told

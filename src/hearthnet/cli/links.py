@@ -200,7 +200,8 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
     if not (genesis := next((each for each in found if each.network() == link.network), None)):
         causes = " ".join(reply for reply in replies.values() if isinstance(reply, str))
         raise SetupError(
-            f"the link's relay at {min(relays.values())} did not answer; ask for a join file. {causes}"
+            f"the link's relay at {min(relays.values())} did not answer; try again, or ask for a join file. "
+            f"{causes}"
         )
     with contextlib.closing(Visit(folder, genesis, relays)) as visitor:
         try:

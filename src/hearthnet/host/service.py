@@ -133,6 +133,24 @@ class HostService(ListedService):
     def _model_replaced(self) -> bool:
         return self._host.ledger.roster.models.get(self._model.name, self._model) != self._model
 
+    def renew_settings(self) -> bool:
+        """A member whose model is retired serves the only one left, once it holds that as a juror.
+
+        So that has passed its self-test, within the owner's limits. The setting `weights` may not cover it.
+        """
+        ledger = self._host.ledger
+        if self.stopping or self._config.weights or len(ledger.roster.models) != 1 or not ledger.leased():
+            return False
+        (model,) = ledger.roster.models.values()
+        if model.name == self._model.name or not self._engines.get(model):
+            return False
+        try:
+            self.folder.save_settings({"model": model.name})
+        except SetupError:
+            return False  # It goes on judging, and its status says what to run.
+        log.info("%s is retired, so this host starts again, to serve %s.", self._model.name, model.name)
+        return True
+
     def _may_serve(self) -> bool:
         return not (self.stopping or self._model_replaced())
 

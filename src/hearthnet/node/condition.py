@@ -340,6 +340,7 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
     own = folder.config.model if isinstance(folder.config, HostConfig) else ""
     models = [own] if own in roster.models else roster.models
     refusals = [refusal(roster, model) or "" for model in models]
+    node = roster.nodes.get(folder.key.id)
     if text := closure(roster):
         yield Problem(Cause.CLOSED, text, *_reopening(folder, roster))
     elif not models:
@@ -350,7 +351,7 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
         thin = not lack and is_thin(roster, roster.present)
         remedy = _reopening(folder, roster) if thin else _look(folder, "Members can invite more.")
         yield Problem(Cause.LACKING, text, *remedy)
-    elif (node := roster.nodes.get(folder.key.id)) and offering(node) and (text := hindrance(roster, node)):
+    elif node and node.model in roster.models and offering(node) and (text := hindrance(roster, node)):
         yield Problem(Cause.LACKING, text, *_look(folder, "Members can invite more."))
     if spare_seats is not None and spare_seats < max(roster.epoch.votes().values(), default=1):
         state = "one loss from halting" if spare_seats >= 0 else "about to halt, as too few seats can vote"

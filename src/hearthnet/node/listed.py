@@ -118,9 +118,17 @@ class ListedService(Service):
     async def until_left(self) -> None:
         await wait_until(lambda: has_left(self.program.ledger.roster, self.id), LEAVE_SECONDS)
 
+    def renew_settings(self) -> bool:
+        """Save any that the ledger has outdated. True if the node is to start again, to take them up."""
+        return False
+
     def own_problems(self) -> Iterator[Problem]:
         if time.monotonic() < self._copy_shown_until:
             yield _COPY
+
+    def details(self) -> list[str]:
+        """Lists of who is missing or not ready name people by their operator."""
+        return [f"Its operator is {self.folder.operator.id.hex()[:8]}.", *super().details()]
 
     def add_routes(self, app: web.Application) -> None:
         app.router.add_get("/", self._get_page, name=OWNERS_PAGE)

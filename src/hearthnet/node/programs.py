@@ -71,7 +71,9 @@ def note_switch(folder: Folder, release: str) -> None:
 
 def to_install(folder: Folder, release: str) -> tuple[str, str]:
     """A remedy and its command."""
-    remedy = f"Install release {release} beside this one, and give the path of its program:"
+    remedy = (
+        f"Install release {release} beside this one, and name it. Without --dir, that covers all your nodes:"
+    )
     return remedy, command(folder, "upgrade", "PROGRAM")
 
 

@@ -156,8 +156,8 @@ def _private(roster: Roster) -> Order:
     """A founder who comes late to one vote would begin the next, so a person is asked first."""
     order = Privacy(True, since := roster.gate.since)
     if since and not roster.voters_for(order_digest(order)):
-        carried = f"A vote for this carried at {moment(since / 1000)}."
-        print(f"{carried} You begin a new one, to shut out the links shared since.", file=sys.stderr)
+        carried = f"The network was last made private at {moment(since / 1000)}."
+        print(f"{carried} You begin a new vote, to shut out the links shared since.", file=sys.stderr)
         if sys.stdin.isatty() and sys.stdout.isatty() and not input("Go on? [y/N] ").lower().startswith("y"):
             raise SetupError("no vote was cast")
     return order

@@ -168,6 +168,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The large runs](large-runs.md) | What one machine showed of a turn and an outage, and the questions and budget for many |
 | [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
 | [Private networks](private-networks.md) | One secret that signs each link to an entry, made after the vote and told only to members |
+| [A founder's year](a-founders-year.md) | The guides walked with 56 people: each step's commands and votes, and hosts that follow a change of model |
 | [Parameters that founders can change](voted-parameters.md) | Three overrides on the roster, and why there are no more |
 | **Models** | |
 | [The stand-in](the-stand-in.md) | The context as one integer, with tokens released by the clock |

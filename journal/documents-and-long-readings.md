@@ -175,6 +175,22 @@ For that reason a line that was drawn on the paper is not told either: the text 
 Our first check refused such a file whole, since PDFium also decrypts its table of objects, which never is encrypted.
 What is left is a limit of the format. If `/Contents` becomes `/Contants`, the file is a valid PDF with a blank page and a key that readers must ignore, and viewers show just that.
 
+## A tester's findings
+
+A model made about 30 small files with Chromium, Typst, groff, Ghostscript, ReportLab, fpdf2, MuPDF, pypdf and Matplotlib, and read what the gateway made of them. It tried no scans, and no office program's files.
+Filled forms, files under AES, unbroken lines and covered words were read rightly.
+
+| Found | Cause | Now |
+|---|---|---|
+| **On a turned page, lines came last first, or a table's columns or a line's words were reversed,** with no mark. Half of the 16 ways to turn text and page did so | PDFium sorts a line's pieces from the left of the page as shown | The text is taken with the page turned so that most letters are upright. If others then run down or backwards, the model is told |
+| Typst's links were sent as readers' comments, with their addresses | A link's description was taken for a comment | Left out |
+| A bar over a small letter, as in a mean, was a line through it | Lines counted up to 0.54 of the font's size | Up to 0.45 for a small letter |
+| A dotted or dashed line marks a few letters, or none | A line must cross a letter at three places | **Open** |
+| Ruled paper, a grid or a shadow can count as a line. A field that cuts off its letters' lower halves hides them | As designed, and marked | Left |
+
+Our first fix for turned pages reversed text whose font has a negative size. It also asked every letter for its angle, which made 29 full pages take 4.7 to 5.6 s of processor time, and not 4.1 to 4.2.
+Asking every fifth, they take 3.2 to 3.5 s against 3.1 to 3.5, in three alternating runs. So under five turned letters may go unmarked.
+
 ## Two scripts that fail are no bugs
 
 - `own_system_prompt_is_read_for_every_chat` needs its argument. With `gateway.cache=own`, later chats hit 5,952 of about 6,000 tokens. The default doesn't link a user's chats.

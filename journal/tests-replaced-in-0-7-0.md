@@ -169,22 +169,22 @@ A model that wrote none of these read them, and did not run them.
 
 ## Three that the full suite found
 
-No second reader has checked these.
+The second reader was a model that wrote none of these, and ran them.
 
-| Test | Change |
-|---|---|
-| `llama/test_branches.py`, branches reuse their trunk | It demanded exactly one cold prompt, and once found none on a crowded machine. By the code, a branch had overtaken a trunk that had read a block, but we could not reproduce that. It now demands at most one, and that all of the trunk was read here |
-| `gateway/test_guards.py`, a pass by lottery | It waits a second before it looks, since a passed answer now ends in a later turn. Without that it passed with its guard removed |
-| `gateway/test_checked_load.py`, a club with many new keys | Its seed now passes, and keeps its limits. Seed 3 is added as the expected failure |
+| Test | Change | As strict? |
+|---|---|---|
+| `llama/test_branches.py`, branches reuse their trunk | It demanded exactly one cold prompt, and once found none on a crowded machine. By the code, a branch had overtaken a trunk that had read a block, but we could not reproduce that. It now demands at most one, and that all of the trunk was read here | Nearly. A lack of reuse still fails it. A block wrongly shared with another salt no longer must, since the branches' own tokens count towards the sum |
+| `gateway/test_guards.py`, a pass by lottery | It waits a second before it looks, since a passed answer now ends in a later turn. Without that it passed with its guard removed | Stricter. It fails without its guard |
+| `gateway/test_checked_load.py`, a club with many new keys | Its seed now passes, and keeps its limits. Seed 3 is added as the expected failure | Stricter on paper, but **seed 5 passed by luck, and has since failed again,** with 3 deadlines in 717 queries. Of seeds 1 to 8, two lost 42 queries in all at `46e39e62`, and five lost 25 just before `4cde72ad`. So which seeds pass says little |
 
 ## Lines, entries and scans in PDFs
 
-These are in `gateway/api/test_pdfs.py`, and await a second reader.
+These are in `gateway/api/test_pdfs.py`, and a model that wrote neither was their second reader.
 
-| Test | Change |
-|---|---|
-| Damage to a file's structure, an expected failure | Deleted. Its file is read as a viewer shows it, which is [a limit](documents-and-long-readings.md#lines-entries-and-scans). The encrypted half of its row has a passing test |
-| Entries and comments are read; a form that lost its list of fields | Only their set-up. The comment's icon lay on the entry, and the list's box was too small to show its choices |
+| Test | Change | As strict? |
+|---|---|---|
+| Damage to a file's structure, an expected failure | Deleted. Its file is read as a viewer shows it, which is [a limit](documents-and-long-readings.md#lines-entries-and-scans). The encrypted half of its row has a passing test | **Weaker,** and we agree that it is a limit: Ghostscript and MuPDF also find no text on that page. A new test demands that the empty page is still counted |
+| Entries and comments are read; a form that lost its list of fields | Only their set-up. The comment's icon lay on the entry, and the list's box was too small to show its choices | Yes. With the old set-up, what the icon or the box hides is marked as hidden, as it should be |
 
 ## Short later turns
 
@@ -207,11 +207,11 @@ This awaits a second reader.
 
 ## Borrowed pins
 
-No second reader has checked this yet.
+The second reader was a model that did not write it.
 
-| Test | Change |
-|---|---|
-| `models/test_prefixes.py`, borrowed pins leave conversations three quarters of main memory | [That rule was deleted](a-calls-wait.md). The test now holds them to the half that slots' pins have, so it allows six pins where it allowed four |
+| Test | Change | As strict? |
+|---|---|---|
+| `models/test_prefixes.py`, borrowed pins leave conversations three quarters of main memory | [That rule was deleted](a-calls-wait.md). The test now holds them to the half that slots' pins have, so it allows six pins where it allowed four | **Weaker,** as the rule is, which 0.6.0 had. It still demands an exact count, and so fails without the limit of a half |
 ## Kept routes
 
 These await a second reader.
@@ -239,3 +239,7 @@ Its author changed no existing test. Its tester, a model, changed these, which a
 |---|---|
 | `relay/test_memory.py`, relays gain nothing | It first empties [two stores of the interpreter's own](bugs/relay-memory.md), which moved its figure by 2,600 bytes. Its limit, times, network and seed are the same |
 | `overlay/test_private_networks.py`, a resting host is told the secret | It is no longer expected to fail. It allows 20 s and not 60, and has three ways to rest and two votes |
+
+## Volunteers who stay
+
+Its author changed no existing test. Its tester moved two helpers out of a test in `node/test_losses.py`, with the same seeds and assertion.

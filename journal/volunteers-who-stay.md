@@ -47,7 +47,7 @@ A juror vouches for no more answers than it has given, so uninvited keys don't a
 
 ### The count in `status`
 
-The closing number is not enough in a club, where tool calls need more. So `must_stay` bisects over the members who are present, and asks `hindrance` and `lack_of_readers`. Those who stay include all whom a user's entries may bar.
+The closing number is not enough in a club, where tool calls need more. So `must_stay` bisects over the members who are present, and asks `hindrance` and `lack_of_readers`. Those who stay include all whom a user's entries may bar, and the largest fleet, which writes.
 
 | Hosts, relays | 6, 4 | 12, 7 | 20, 10 | 50, 10 | 200, 30 |
 |---|---|---|---|---|---|
@@ -93,3 +93,42 @@ It is a fourth [reason to rest](pausing-a-host.md), so the host leaves in order,
 
 In the first, other work took every core for four minutes of the wait, as we learnt afterwards. We had blamed brief bursts, which then began the wait anew, and so made the rule that stands.
 In the second, none of the 16 queries after its return came to it, so we saw it ready, but not answering. Neither run shows that it was probed. For that, simulated tests jam a host's queue.
+
+## A tester's findings
+
+The tester was a model that had not written this. It broke none of promises 2 to 5, and found that founders and owners were told wrong things.
+
+| Found | Now |
+|---|---|
+| `status` said that one host serving is enough. But no one writes for a user whose entry they run. With that advice followed, 7 of 12 simulated clubs refused their user, four of them set up as the worst case | It says how many must serve, or one whose owner runs no relay |
+| Its counts ignored that a fleet doesn't judge itself. In 73 of 120 cases, on drawn clubs with fleets, some such number of hosts was too few | They hold whoever stays and writes, and are too high if all are different people |
+| `pause` said nothing when it stopped the night's last writer, since that refusal is for want of a host, and not of jurors | It says so |
+| `status` showed one verified host where eight were | It counts those who only judge |
+| A gateway with `members_only` was ready while all members only judged, and refused every query | It isn't ready |
+
+**What held.** Eight real hosts of the stand-in served four users, while seven of them went to judging and back at the same minute. One judge lost its state folder, one was stopped for 35 s, one gave way, and one was paused through the morning.
+Of 508 queries, 28 were refused, all around the half minute for which the only writer was paused. No judge got a query after its first 15 s, and there was no verdict.
+In simulation, a lone writer of junk was dropped by hosts that only judged, after which queries were refused. Agents among 4 writers and 41 judges kept one writer and seven readers.
+
+**A starved host.** Six real hosts ran `smollm2-135m`, and one shared its core with four programs that spin. One run each, and none at full priority to compare:
+
+| That host | Result |
+|---|---|
+| The only writer, for 200 s | All 14 queries failed explicitly, within 63 s. It was probed 19 times, and got no verdict. Answers completed again within 20 s of the programs' end |
+| One of six writers, for 100 s | None of 39 failed. The median held answer took 4.2 s and not 3.8, and the slowest three took 8, 16 and 20 s, against at most 4.2 |
+
+We had feared that the starved thread would hold Python's lock, or leave its engine's estimates too high to take work again. Another thread was at most 35 ms late, and the estimates were within a third after 13 s.
+
+**Open: colluders' share of a night's writers.** It now has a row among the known issues. To keep them under half, 30% of the peak would have to serve, which is near the 40% that keeps a network open without judges, and more than a second model usually has.
+By reading only, the rule that doubts may sideline no more than a minority of writers protects no one on such a night, since the honest are that minority.
+
+Not tried: a graphics card, macOS, and the cost of `status` among over 200 hosts.
+
+### Four smaller changes
+
+| Change | Tried | Result |
+|---|---|---|
+| A snapshot after an oversized block | 15 simulated runs with a limit of 1 to 250 bytes, in place of 512 KiB, with relays and then all of them restarted | Every node caught up, and listed all verdicts in order |
+| Relays that start together keep to their levels | The second level of 40 relays restarted while all of the first was dead, on three seeds | All had leases after 6.1 s |
+| A late first block, and stray pages | Read | Nothing found. The wall clock lengthens a wait, and grants no lease |
+| A host looks for slots only among texts that it could hold | Read | Nothing found. A prompt's text is still looked up when it comes |

@@ -54,6 +54,16 @@ def test_hosts_that_only_judge_keep_a_night_open_that_their_absence_closes():
     assert lost_to("no_jury", town, town.ask(request())) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing bounds colluders' share of writers")
+def test_colluders_write_under_half_of_a_night_that_judges_keep_open():
+    town = Town(hosts=20, audit_rate=0.0)
+    colluders = town.honest[:3]
+    only_judge(town, town.honest[4:])
+    readings = [town.ask(request(f"Night {seed}", seed, max_tokens=5)) for seed in range(40)]
+    town.finish(*readings)
+    assert sum(town.hosts[each].queries for each in colluders) < len(readings) / 2
+
+
 def test_an_answer_under_way_completes_at_its_host():
     town = Town(hosts=8, audit_rate=0.0)
     reading, host = under_way(town, request(max_tokens=1500))

@@ -111,6 +111,15 @@ def test_an_overdue_query_complains_once_of_its_first_host_unless_two_have_had_q
     assert told == [home] * (queues < 2)
 
 
+def test_no_complaint_shows_an_entry_that_a_decline_was_for_a_listed_text():
+    network, told = Network([host_record(n, "m", 2500) for n in range(30)]), []
+    network.widen(chat(DOCUMENT), 2)
+    route = network.route(chat(DOCUMENT))
+    route.tell_doors = told.append
+    route.declined(route.next().host, Busy(2.5, 2.5))
+    assert route._unpinned and not told
+
+
 def test_a_query_beyond_its_gateways_share_does_not_hedge():
     router = (network := Network([host_record(n, "m", 2500) for n in range(4)])).router()
     routes = [network.route(chat(f"hi {number}"), router) for number in range(5)]

@@ -1,5 +1,6 @@
 """Private networks, on whole nodes in the simulated world."""
 
+from collections import defaultdict
 from itertools import count
 
 import pytest
@@ -10,7 +11,9 @@ from hearthnet.crypto.sealing import seal
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Options
+from hearthnet.lab import operators
 from hearthnet.lab.network import Network
+from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import rest
 from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import (
@@ -327,7 +330,7 @@ def test_a_founder_that_withholds_its_secret_closes_the_network_for_no_one(monke
     monkeypatch.setattr(Custody, "_offer", offer)
     secret = share(network)
     network.world.run(MINUTE)
-    assert ledger.roster.gate.keys[1:] == (secret.id,)
+    assert ledger.roster.gate.keys == (secret.id,)
     assert {keyring_of(node).secret.id for node in members(network)} == {secret.id}
     completed(network, network.ask(request()))
 
@@ -515,3 +518,171 @@ def test_no_one_is_blamed_while_no_founder_makes_the_secret(monkeypatch):
     network.world.run(MINUTE)
     completed(network, network.ask(tool_request()))
     assert ledger_of(network).roster.verdict_count == verdicts
+
+
+def add_own_key(network):
+    """A colluding founder offers a key, and gives its secret to the gateway alone."""
+    ledger, liar, secret = ledger_of(network), next(iter(network.hosts.values())).key, SigningKey(bytes(32))
+    gate = ledger.roster.gate
+    for place in range(2):  # The second time it says that it holds the secret.
+        body = AddKey(gate.since, len(gate.keys) + place, secret.id)
+        ledger.submit(encode_transaction(ledger.roster.network, liar, body))
+        network.world.run(3)
+    network.gateway.client.keyring.keep_in(lambda: {secret.id: secret}, print)
+    return secret
+
+
+def is_marked(monkeypatch, network, secret):
+    """Whether the gateway shows that key, or an entry takes it."""
+    sent, gate = record_sends(monkeypatch), ledger_of(network).roster.gate
+    network.finish(network.ask(request()))
+    shown = any(message.startswith(cells.PROOF) and secret.id in message for _, message in sent)
+    return shown or gate.admits([secret.id], ledger_of(network).time)
+
+
+def test_a_founder_cannot_mark_its_guests_with_a_late_key(monkeypatch):
+    network = town()
+    make_private(network)
+    network.world.run(6)
+    keys = ledger_of(network).roster.gate.keys
+    secret = add_own_key(network)
+    network.world.run(MINUTE)
+    assert not is_marked(monkeypatch, network, secret) and ledger_of(network).roster.gate.keys == keys
+
+
+def test_a_founder_cannot_mark_its_guests_with_the_first_key(monkeypatch):
+    network = town()
+    with monkeypatch.context() as patch:
+        patch.setattr(Custody, "_offer", lambda *given: None)
+        make_private(network)
+        secret = add_own_key(network)
+    assert ledger_of(network).roster.gate.keys == (secret.id,)
+    network.world.run(MINUTE)
+    assert not is_marked(monkeypatch, network, secret)
+    assert failed(network, network.ask(request())) is refusals.SHUT_OUT
+    share(network)
+    completed(network, network.ask(request()))
+
+
+def with_most_founders_off():
+    """The six relays' operators and six more are online, of 25."""
+    network = town(relays=6, hosts=19, epoch_seconds=3600)
+    off = [*network.hosts][6:]
+    for host in off:
+        network.machines[host].crash()
+    make_private(network)
+    network.world.run(10)
+    return network, off
+
+
+def test_a_key_works_before_most_founders_hold_it_and_is_the_only_one_once_they_do():
+    network, off = with_most_founders_off()
+    first, _ = share(network), add_own_key(network)
+    assert network.gateway.client.keyring.secret.id == first.id
+    assert len(ledger_of(network).roster.gate.keys) == 2
+    network.restart(off[0])
+    assert network.world.run_until(lambda: ledger_of(network).roster.gate.keys == (first.id,), 30)
+
+
+@pytest.mark.xfail(strict=True, reason="Until most founders hold one key, any founder's key is good.")
+def test_a_founder_cannot_mark_its_guests_while_most_founders_are_off(monkeypatch):
+    network, _ = with_most_founders_off()
+    assert not is_marked(monkeypatch, network, add_own_key(network))
+
+
+@pytest.mark.parametrize("after", [-2, 3])
+def test_an_entry_whose_clock_is_behind_and_whose_ledger_stalls_lets_in_no_old_link(after):
+    network, secret = private_town()
+    entry = next(iter(network.relays.values()))
+    network.machines[entry.key.id].skew = -3600
+    (caller := Caller(network, entry)).link.send(proof(secret, caller.link))
+    network.world.at(network.world.time + 2 + after, lambda: stall(entry))
+    network.world.run(2)
+    make_private(network)
+    network.world.run(MINUTE - 5)
+    assert not enters(network, caller, entry)
+
+
+def test_an_entry_whose_clock_is_ahead_still_serves_an_old_link_just_after_the_vote():
+    network, secret = private_town()
+    entry = next(iter(network.relays.values()))
+    network.machines[entry.key.id].skew = 3600
+    (caller := Caller(network, entry)).link.send(proof(secret, caller.link))
+    make_private(network)
+    network.world.run(20)
+    assert enters(network, caller, entry)
+
+
+def enters(network, caller, entry):
+    before = entry.counters()["entry_shares_total"]
+    caller.link.send(cells.OPEN + bytes(8) + b"\0" + [*network.relays][-1] + bytes(200))
+    network.world.run(1)
+    return entry.counters()["entry_shares_total"] > before
+
+
+def ask_with(network, secret):
+    """As a user whose gateway starts with a link that has this secret."""
+    (node,) = network.gateways
+    operators.give_link(network.genesis, network.machines[node], ledger_of(network))
+    network.restart(node)
+    network.gateway.client.keyring.keep_in(lambda: {secret.id: secret}, print)
+    network.world.run(15)
+    return network.ask(tool_request())
+
+
+def keep_secrets(network):
+    """As each member's `secrets` file does."""
+    files = defaultdict(dict)
+
+    def attach(node):
+        keyring, file = keyring_of((network.relays | network.hosts)[node]), files[node]
+        file.update(keyring._held)
+        keyring.keep_in(file.copy, lambda secret: file.update({secret.id: secret}))
+
+    network.on_start.append(lambda node: node in network.gateways or attach(node))
+    for node in *network.relays, *network.hosts:
+        attach(node)
+
+
+@pytest.mark.parametrize("forfeits", [0, 1])
+def test_a_recovery_keeps_the_gate_or_forfeits_the_vote_which_can_then_be_repeated(forfeits):
+    network, first = private_town(relays=6)
+    keep_secrets(network)
+    survivor, *gone = network.relays
+    machine = network.machines[survivor]
+    if forfeits:
+        machine.crash()
+    make_private(network)
+    second = share(network)
+    network.world.run(MINUTE)
+    for relay in gone:
+        network.machines[relay].crash()
+        del network.relays[relay]
+    network.restart(survivor)
+    network.world.run(2 * MINUTE)
+    machine.crash()
+    draft = operators.draft_recovery(network.genesis, machine, ledger_of(network), gone, ())
+    draft = replace(draft, forfeits=forfeits)
+    for node in survivor, *network.hosts:
+        draft = recovery.signed(network.genesis, draft, network.keys[node])
+    operators.apply_recovery(network.genesis, machine, draft)
+    network.restart(survivor)
+    assert network.world.run_until(ledger_of(network).leased, MINUTE)
+    for host in network.hosts if forfeits else ():  # They have seen blocks that were given up.
+        operators.give_link(network.genesis, network.machines[host], ledger_of(network))
+        network.restart(host)
+    for relay in gone:
+        network.machines[relay].store.replace(operators.KEYS_ALONE)
+        operators.give_link(network.genesis, network.machines[relay], network.relays[survivor].ledger)
+        network.restart(relay)
+    network.world.run(2 * MINUTE)
+    good, bad = (first, second) if forfeits else (second, first)
+    assert {keyring_of(node).secret.id for node in members(network)} == {good.id}
+    completed(network, ask_with(network, good))
+    assert failed(network, ask_with(network, bad)) is refusals.SHUT_OUT
+    make_private(network)
+    third = share(network)
+    network.world.run(MINUTE)
+    for secret in first, second:
+        assert failed(network, ask_with(network, secret)) is refusals.SHUT_OUT
+    completed(network, ask_with(network, third))

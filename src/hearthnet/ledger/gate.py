@@ -16,17 +16,27 @@ GRACE_MS = 45_000
 _MARGIN_MS = 5000
 
 
+class KeyHeld(Record, tag=46):
+    """A founder's node has the secret of one of the gate's keys."""
+
+    founder: Id
+    key: Id
+
+
 class Gate(Record, tag=45):
     """It is also the change that sets it."""
 
     since: int = 0
     """When the last vote for a private network carried. Zero in a public one."""
     keys: tuple[Id, ...] = ()
-    """Those made since. There is one, unless its secret failed to reach a founder."""
+    """Those made since, of which only one stays once the gate is settled."""
     makers: tuple[Id, ...] = ()
     """The founder who made each."""
     earlier: tuple[Id, ...] | None = None
     """The keys before that vote, or None if the network was public."""
+    held: tuple[KeyHeld, ...] = ()
+    settled: bool = False
+    """Whether over half of the founders have held one key's secret. No other key is good after that."""
 
     def admits(self, keys: Collection[bytes], time: float) -> bool:
         """Whether entries serve the holder of these keys' secrets, at this ledger time."""

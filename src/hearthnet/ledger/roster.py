@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import Listing, Widened, carried_into
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Aye, Exemption, Founders
-from hearthnet.ledger.gate import PUBLIC, Gate
+from hearthnet.ledger.gate import PUBLIC, Gate, KeyHeld
 from hearthnet.ledger.overrides import Override, added
 from hearthnet.ledger.records import (
     UNSEATED_REPUTATION,
@@ -190,6 +190,7 @@ Change = (
     | Counted
     | Restricted
     | Gate
+    | KeyHeld
     | Called
     | Averaged
     | Presumed
@@ -454,6 +455,8 @@ class Roster:
                     self.invited_only = invited_only
                 case Gate():
                     self.gate = change
+                case KeyHeld():
+                    self.gate = replace(self.gate, held=(*self.gate.held, change))
                 case Voted(voter, ayes):
                     self.ayes = self.ayes | {voter: ayes}
                 case Carried(order):

@@ -15,8 +15,7 @@ from math import inf
 
 from hearthnet.crypto.hashing import u64
 from hearthnet.crypto.signing import ID_BYTES, SigningKey
-from hearthnet.ledger.gate import PUBLIC
-from hearthnet.ledger.state.gates import may_hold, may_make
+from hearthnet.ledger.state.gates import may_hold, may_offer
 from hearthnet.ledger.state.transactions import AddKey, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.runtime import Link, PeerError, Runtime
@@ -49,7 +48,8 @@ class Custody:
         """Links whose peers no roster lists, as after a long rest. Each is looked up once for each secret."""
         self._heard: dict[Link, SigningKey] = {}
         """Each link's last word, since our roster may be behind its sender's."""
-        self._awaited, self._due = PUBLIC, inf
+        self._awaited: tuple[int, tuple[bytes, ...], bytes] | None = None
+        self._due = inf
         ledger.watch(lambda changes: self._review())
 
     def on_message(self, link: Link, message: bytes) -> None:
@@ -75,10 +75,11 @@ class Custody:
         for secret in (own, *self._heard.values()):
             self._keyring.take(secret)
         self._tell()
-        if self._keyring.secret or not (self._ledger.leased() and may_make(roster, self._key.id)):
-            self._awaited = PUBLIC
+        key = (self._keyring.secret or own).id
+        if self._ledger.leased() and may_offer(roster, self._key.id, key):
+            self._offer(key)
         else:
-            self._offer(own.id)
+            self._awaited = None
 
     def _tell(self) -> None:
         roster = self._ledger.roster
@@ -107,10 +108,11 @@ class Custody:
             link.send(bytes([SECRET]) + secret.seed)
 
     def _offer(self, key: bytes) -> None:
-        """The first key is offered at once, and the ledger takes one founder's."""
+        """Only a further key waits. Of the first keys, the ledger takes one founder's."""
         roster, now = self._ledger.roster, self._runtime.now()
-        if roster.gate != self._awaited:
-            self._awaited, self._due = roster.gate, now + PATIENCE_SECONDS * bool(roster.gate.keys)
+        if (awaited := (roster.gate.since, roster.gate.keys, key)) != self._awaited:
+            further = bool(roster.gate.keys) and key not in roster.gate.keys
+            self._awaited, self._due = awaited, now + PATIENCE_SECONDS * further
         if now >= self._due:
             self._due = now + PATIENCE_SECONDS
             body = AddKey(roster.gate.since, len(roster.gate.keys), key)

@@ -12,6 +12,9 @@ class Turnstile:
         self._ledger = ledger
         self._proven: dict[Link, tuple[bytes, ...]] = {}
         """Each link that has asked to enter, with its last two keys. Our roster may lack the newer."""
+        self._offset = 1000 * (runtime.wall() - runtime.now())
+        """From `Runtime.now` to the ledger's time. The wall clock stands in only until the first lease."""
+        ledger.watch(lambda changes: self._set_time())
 
     @property
     def blind(self) -> bool:
@@ -30,6 +33,10 @@ class Turnstile:
     def on_link_lost(self, link: Link) -> None:
         self._proven.pop(link, None)
 
+    def _set_time(self) -> None:
+        if self._ledger.leased():
+            self._offset = self._ledger.time - 1000 * self._runtime.now()
+
     def _time(self) -> float:
         """It runs on if our ledger stalls."""
-        return max(self._ledger.time, 1000 * self._runtime.wall())
+        return max(self._ledger.time, self._offset + 1000 * self._runtime.now())

@@ -319,7 +319,7 @@ class Wishes(Record, tag=21):
 
 
 class AddKey(Record, tag=30):
-    """A founder's node has made a secret for the gate. Of all that do so at once, the first gets `place`."""
+    """A founder's node holds this key's secret. Of all new keys that come at once, the first gets `place`."""
 
     since: Count
     place: Count

@@ -32,7 +32,7 @@ Hosts show the same proof on anonymous links. If jurors came in under their ids,
 | **A founder's node, after the vote** | The ledger takes the first key. If its secret hasn't reached another founder's node in 10 s, that adds its own, once for each vote |
 
 Entries take any listed key, and everyone uses the first whose secret it has. So a founder that withholds costs 10 s, and no vote. If it then tells one member alone,
-to mark that member's guests, the member passes it on, and all change over. What is left is that links from before and after differ.
+to mark that member's guests, the member passes it on, and all change over. In the end [only one key stays](#one-key).
 
 The secret follows from the maker's key and the vote's time. So no crash loses it, and a vote that is repeated after a recovery gets another.
 No node asks for it. Whoever has it tells each linked peer that is a member on the roster which has the key, so no stale roster can give a new secret to an expelled member.
@@ -85,10 +85,10 @@ The tester was a model that wrote none of the above. It found the first three by
 The first fix also holds in a public network, since a stalled entry can't know which it is in. Refusing as soon as the lease ends would be simpler, but would take a relay out 25 s sooner for nothing.
 We stalled a gateway's first entry for two minutes, among 4 relays and among 10, with three seeds of 40 queries each. None failed with the rule or without it. The slowest took 0.88 and 0.48 s with it, and 0.63 and 0.43 s without.
 
-**Left, and in the threat model.**
+**Left at the time.**
 
 - Founders who withhold can take turns, since each new key starts the others' wait again. With none, one, two and three of them the secret came after 2, 14, 24 and 34 s (simulated, one seed). Without that wait, honest founders would each add a key.
-- A founder can add its key late, and share it with its own guests alone, which marks them (by reading). The ledger can't refuse a late key, which is the way back if every copy of the secret is lost.
+- A founder can add its key late, and share it with its own guests alone, which marks them (by reading). That is now [mostly closed](#one-key).
 
 **What held.** In simulation, no host got a verdict in ten minutes without any secret. Once, on real processes (5 relays, 9 hosts, three gateways and the official OpenAI client):
 
@@ -97,4 +97,24 @@ We stalled a gateway's first entry for two minutes, among 4 relays and among 10,
 - A newcomer's gateway got the secret from its host. After `expel` and `private` it was refused in 22 s, and could share no link.
 - The secrets were in no log or store, and only their owner could read `secrets`.
 
-A node that can't write `secrets` goes on and warns, and shares no link until it is restarted. Not tried: a recovery or an upgrade in a private network.
+A node that can't write `secrets` goes on and warns, and shares no link until it is restarted.
+
+## One key
+
+**Problem.** Entries took every listed key. So a colluding founder could add one, first or at any later time, and put it in its own links alone. Its guests then showed another proof than everyone else.
+A second tester, also a model, saw both ways work on whole simulated nodes. It weighed these by argument, and built the last.
+
+| Option | Outcome |
+|---|---|
+| No key after the first minute | The colluder adds its own within the minute |
+| A new key replaces the old | One key at a time, but each founder could then shut out every link by itself |
+| An entry takes only a key whose secret it has | The guest still shows the mark to a colluding entry, and blames the honest ones |
+| The key that most founders hold, however few they are | One key at a time. But two colluders close the network if only one honest founder's node has been online |
+| No key counts until over half of the founders hold it | No mark, ever. But colluders who vote and then keep silent close the network, if the other voters are a bare half |
+| That tally as a decree | It saves a record. But nodes would cast their owners' votes, and a recovery would have to forfeit each |
+| **Any key counts until over half hold one, and then that alone** | Among them is an honest founder, who tells everyone. Nothing waits for the tally, so it can't close the network |
+
+It took 31 lines. With all founders online the gate settled 1.0 to 1.5 s after the vote was seen (simulated: three seeds with 4 relays and 6 hosts, and one with 14 and 40).
+
+**Left.** Until it settles, all is as before, which has a known issue. A colluder that made the first key can also release it late and have it win, which spoils the links shared meanwhile.
+And no late key helps any more if every member has lost the secret and its maker is gone. The founders then vote again.

@@ -233,12 +233,14 @@ The second reader was a model that wrote none of these.
 
 ## Private networks
 
-Its author changed no existing test. Its tester, a model, changed these, which await a second reader.
+Its author changed no existing test. Its tester, a model, changed the first two. A second tester, also a model, read them and found both as strict.
+The first still fails if a relay keeps one number a block, which it ran. The second asks all that it did, sooner. The third is the second tester's, and awaits a reader.
 
 | Test | Change |
 |---|---|
 | `relay/test_memory.py`, relays gain nothing | It first empties [two stores of the interpreter's own](bugs/relay-memory.md), which moved its figure by 2,600 bytes. Its limit, times, network and seed are the same |
 | `overlay/test_private_networks.py`, a resting host is told the secret | It is no longer expected to fail. It allows 20 s and not 60, and has three ways to rest and two votes |
+| The same file, a founder that withholds closes nothing | The withheld key stayed beside the honest one. Now the honest one must be the only key |
 
 ## Volunteers who stay
 

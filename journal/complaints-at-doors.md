@@ -9,10 +9,10 @@ A meeting costs about 1.3 s on real processes, so under 1% of queries may have o
 
 ## The design
 
-A gateway [complains to three of the host's doors](../docs/routing.md#crowded-hosts), which turn new conversations away from their worst hosts.
+A gateway [complains to the host's doors](../docs/routing.md#crowded-hosts), which turn new conversations away from their worst hosts.
 
 - **The gateway judges, and the door only counts.** A door can't tell a token from padding, or a long prompt from a stall.
-- **A complaint has paths of its own,** since a host can close a request's. It is an onion with no share, so the door learns only that someone found the host late. An entry learns no more than from a retry.
+- **A complaint has circuits of its own,** since a host can close a request's. [At first](#a-testers-findings) it also drew new relays, and the results below are of that. It is an onion with no share, so the door learns only that someone found the host late.
 - **Our own trouble is no complaint.** It follows the hedge's due time, which leaves out the gateway's lag and waits for an entry's echo. None is sent while relays are behind, beyond a gateway's fair share, or after two queues.
 - **Late hosts take crowded hosts' places,** so junk and complaints together reach no more hosts than junk did. A late host keeps its conversations, its audits and its standing, and a query's third draw is never turned away.
 - **One mishap is one complaint,** however many streams it ends.
@@ -99,3 +99,42 @@ Under `spoil`, forgetting that a conversation's text was unpinned took colluders
 - Our first limit was three times the median's complaints. Among lying relays 1 to 5% of real queries complain of an honest host, which left a staller three times that. The limit is now twice, and less for a host with few shares.
 - We blamed that limit for a first real run's 1.68 s. A second run, which logged the doors, showed too few places and lost refusals instead. It had 2.01 s. Both were drafts, on seed 1, with tests running beside their ageing.
 - The simulator's `junk` reached two hosts of 13, where a door's quarter is three. That made framing look worse than junk by more than it was.
+
+## A tester's findings
+
+The tester was a model that had not written this. Each fix has a test that failed before it.
+
+| Found | Fix |
+|---|---|
+| **An entry could learn the host.** A complaint drew new routes, and barred only the entries that were in use by then. So an entry that had carried the request could hang up, and be the complaint's door. That worked on 9 of 12 simulated networks of 8 or 12 relays. A long request's complaint also met a third entry, and six more relays | It takes the request's own routes |
+| **An entry could tell that a decline was for a listed text.** Only a lacking pin brought a complaint at once, and a complaint shows by its size. Just after a text is listed, that points to the text | No complaint for a lacking pin |
+| **A gateway's own link counted against a host.** Once a host had accepted, no echo was awaited. An outage of 2 s was enough | Each entry must first echo in time |
+| **Hosts that only judge counted among a door's hosts.** They have no first turns or complaints, so they lowered its limits and added places. With 5 writers among 20, the fifth of a door's hosts was most of its writers. Junk had the same reach before | Doors compare only hosts that take queries |
+| **A host came back from a rest as late.** Its complaints were kept and its shares were not, so the usual number was too many | Both only fade |
+
+### What the fixes cost
+
+A long request's complaint now reaches two doors, not three. These are **simulated**, on seeds that nothing was tuned on. The first two rows have 80 hosts, half an hour old, with `peak-ram` and seeds 51 to 53 pooled. Unlisted texts are 40 to 80% of their slowest hundredth.
+
+| p99, and the share that stallers read | Before | On the request's routes | ... and none for a pin |
+|---|---|---|---|
+| `haggle` | 1.39 s, 3.9% of conversations | 1.44, 3.6% | |
+| `lull` | 1.86 s, 3.6% | 1.88, 4.1% | 1.91, 4.6% |
+| `lull` among 30 hosts, as in the expected failure, seeds 5 to 8 | | 2.22, 2.39, 2.73, 2.10 s | **2.55, 3.79, 2.50, 3.20** |
+| Whole nodes with hagglers, seeds 41 and 42 | 0.83 and 0.94 s, 1.3% of queries | 0.97 and 0.93, 1.9% | |
+
+So among few hosts, most of the gain against a feigned pin is lost. The rule on what an entry learns comes first. The third row's last cell also has ten minutes of other commits. A slot that feigns, and is then just in time, now gets no complaint. We did not write that cheat.
+
+### What held
+
+- **Real processes,** once, before the pin's fix: 8 relays, 20 hosts of which 2 stalled, 8 gateways and OpenAI's client. Gateways, a relay and five hosts were paused in turn, and a relay was killed and restarted. All 677 answers were right, and none failed. Doors turned shares away, but we did not check from which hosts.
+- **False complaints won no more than junk did.** Colluders read 20.8% of conversations with `frame`, and 21.2% with `junk` and no complaints, on the first row's networks.
+- A gateway's pause brought no complaint. A door with under five hosts marks none (by reading).
+
+### Left
+
+- **The fifth is each door's.** Four marks of five turn a query away, so a framer could reach a quarter of all hosts (computed). Our one try at spreading marks so read less, 18.7%, and so shows no bound.
+- **Its relays can tell a complaint by its size.** It tells them that the host was overdue, much as a hedge does.
+- **A door can tell some queries to slots,** since only they now tolerate a swamped host and not a late one. It sees no address. The threat model says so.
+- A host that is drawn to count a text is never turned away, however late.
+- We did not try tool calls, a real model, or overloads beyond the existing tests.

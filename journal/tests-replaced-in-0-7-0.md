@@ -188,7 +188,8 @@ These are in `gateway/api/test_pdfs.py`, and a model that wrote neither was thei
 
 ## Short later turns
 
-These await a second reader.
+A second reader, a model, finds both sound. The first has a case on each side of its new rule, though its many turns are now a tenth as frequent, for three times the weight.
+The second is stricter, and fails for a real reason: seeds 5 to 8 have 2.5 to 3.8 s, where seed 8 has 1.1 s among honest hosts.
 
 | Test | Change |
 |---|---|
@@ -197,7 +198,8 @@ These await a second reader.
 
 ## Complaints at doors
 
-This awaits a second reader.
+A second reader, a model, finds these as strict. The dripper's assertions are unchanged, and the junk is stronger. The case that was dropped from `test_exchange.py` was for the deleted fault.
+That reader changed `frame` in `gateway/test_complaints.py` to tell the doors directly, since a gateway now complains only along a request's routes. The stallers' tests still cover the wire.
 
 | Test | Change |
 |---|---|

@@ -268,6 +268,7 @@ def test_one_relay_alone_turns_no_query_away_and_its_share_is_replaced_at_once(n
     assert len({entry for entry, _, _ in shares}) == len({door for _, door, _ in shares}) == 3
     # A door's fault comes so late that the lone share is repeated too, unless the door pleaded a crowd.
     assert len(shares) == 3 + ((method, fault) == ("_deliver", Fault.NO_HOST))
+    assert len({(entry, door) for entry, door, _ in shares}) == 3
 
 
 def test_a_lost_replacement_holds_no_repeat_back_if_no_door_turned_the_request_away(network):

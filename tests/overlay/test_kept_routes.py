@@ -77,7 +77,7 @@ def test_relays_that_turn_once_they_are_kept_cost_one_repair_and_then_their_plac
 
 
 @pytest.mark.parametrize("fault", [None, Fault.NO_RELAY])
-def test_an_entry_cannot_have_its_route_drawn_again_until_it_has_a_friend(network, fault):
+def test_an_entry_cannot_have_its_route_drawn_again_by_failing_it(network, fault):
     liar = entries(network)[0]
     liar._enter = lambda *cell: fault
     seen = set().union(*(starts(begin(network).completes()) for _ in range(12)))
@@ -91,3 +91,16 @@ def test_a_kept_middle_that_has_died_is_drawn_again(network):
     begin(network, UNPLACED).completes()  # Entries name the dead only to those who ask.
     following = routes(begin(network).completes())
     assert set(others) < following and not any(dead in route for route in following)
+
+
+@pytest.mark.parametrize("place", ["middle", "door"])
+def test_a_relay_that_cuts_an_answer_after_its_first_token_loses_its_route(network, place):
+    """A host answers on the fastest path, so the relay would cut every later answer too."""
+    first = Trial(network, request(max_tokens=100), placement=SALTED)
+    network.world.run(1.0)
+    (carrier,) = first.attempt._exchange._paths.live
+    network.relays[getattr(carrier, place).id].forwarder.on_frame = lambda *cell: None
+    assert first.completes().longest_pause > 1
+    following = routes(begin(network).completes())
+    assert tuple(relay.id for relay in carrier.route) not in following
+    assert tuple(relay.id for relay in first.attempt._exchange._paths.crossed[-1]) in following

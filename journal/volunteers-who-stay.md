@@ -110,12 +110,13 @@ The tester was a model that had not written this. It broke none of promises 2 to
 Of 508 queries, 28 were refused, all around the half minute for which the only writer was paused. No judge got a query after its first 15 s, and there was no verdict.
 In simulation, a lone writer of junk was dropped by hosts that only judged, after which queries were refused. Agents among 4 writers and 41 judges kept one writer and seven readers.
 
-**A starved host.** Six real hosts ran `smollm2-135m`, and one shared its core with four programs that spin. One run each, and none at full priority to compare:
+**A starved host.** Six real hosts ran `smollm2-135m`, and one shared its core with four programs that spin. One run each:
 
 | That host | Result |
 |---|---|
 | The only writer, for 200 s | All 14 queries failed explicitly, within 63 s. It was probed 19 times, and got no verdict. Answers completed again within 20 s of the programs' end |
 | One of six writers, for 100 s | None of 39 failed. The median held answer took 4.2 s and not 3.8, and the slowest three took 8, 16 and 20 s, against at most 4.2 |
+| The same, at full priority | None of 33 failed. The median took 6.7 s and not 2.7, and the slowest three 13, 15 and 16 s. So the low priority is not what delays a club |
 
 We had feared that the starved thread would hold Python's lock, or leave its engine's estimates too high to take work again. Another thread was at most 35 ms late, and the estimates were within a third after 13 s.
 

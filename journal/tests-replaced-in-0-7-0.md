@@ -214,9 +214,10 @@ The second reader was a model that did not write it.
 | Test | Change | As strict? |
 |---|---|---|
 | `models/test_prefixes.py`, borrowed pins leave conversations three quarters of main memory | [That rule was deleted](a-calls-wait.md). The test now holds them to the half that slots' pins have, so it allows six pins where it allowed four | **Weaker,** as the rule is, which 0.6.0 had. It still demands an exact count, and so fails without the limit of a half |
+
 ## Kept routes
 
-These await a second reader.
+A second reader, a model, found the history's test as strict. The other would have let the fourth share join one path's entry to another's door, so it now demands three such pairs too.
 
 | Test | Change |
 |---|---|

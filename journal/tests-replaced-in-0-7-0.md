@@ -234,6 +234,12 @@ The second reader was a model that wrote none of these.
 | `node/test_process.py`, only a gateway's links share their stretches | Its stub takes the new arguments | Yes |
 | `node/test_synced_changes.py`, files change only through one module | It excuses all of `node/programs.py`, for the trial's copy | No: that module also writes `programs` and `release`, which must outlast a power cut. A new test checks that both are synced |
 
+This one has had no second reader:
+
+| Test | Change |
+|---|---|
+| `node/test_upgrading.py`, a trial finds that the new release cannot load the host's model | It was expected to fail, and mocked the engine. It is now in `models/llama/test_trial.py`, with real weights and three faulty builds |
+
 ## Private networks
 
 Its author changed no existing test. Its tester, a model, changed the first two. A second tester, also a model, read them and found both as strict.

@@ -66,8 +66,37 @@ guard in each.
 ## The trial
 
 The copy gets new keys. Copying the keys and deleting them would leave them behind after a kill, and links to them would let the new program sign. The running
-node repeats the owner's trial, since only it has the service's user, sandbox and command line. A relay's trial replays its store. A host's gets the stand-in
-and checks that its engine imports, since two copies of a model may not fit. So weights that the new release can't load are not found out.
+node repeats the owner's trial, since only it has the service's user, sandbox and command line. A relay's trial replays its store.
+
+The first trial gave a host the stand-in, since two copies of a model may not fit, and had a list of checks for what a start passes over in silence. A tester
+found what that missed: weights, and a relay's `floor`. Two rules have replaced the list.
+
+**The start is the real one, but for what the running node holds.** A host loads its model and passes its self-test, with the hub's client offline.
+
+| Option for the weights | Why not |
+|---|---|
+| Load a second copy | It may not fit, and could get the serving host killed |
+| Pause the host, and load them as it will | Each hour, every host would be away, and all at once at the vote |
+| Only read the file's header | It misses a build that dies or computes wrongly |
+| **Map the file, with 1,024 tokens of context, one stream and no GPU** | Chosen. The GPU's code stays untried, and so does llama.cpp's rearranging of weights, which copies them |
+
+A serving host never maps its weights, since they could change after their check. A trial signs no answer, so it may. Measured once each, with two threads on
+five cores, as the peak of both its processes' anonymous memory:
+
+| Model | Weights | The trial's memory | Its time |
+|---|---|---|---|
+| SmolLM2-135M | 145 MB | 253 MB | 11 s |
+| Granite 3.3 2B | 1,478 MB | 274 MB | 68 s |
+
+At that rate an 8B model would come close to the old limit of 300 s, so a trial now gets 1,800. One of 70B may need more threads to pass. That was not run.
+
+Four relays and five hosts of SmolLM2-135M then ran as real processes, once. Three builds were refused, each with its cause: one that can't open the weights, one
+without llama.cpp, and one that fails the self-test. A sound one passed, and the network switched. Of 47 queries, one every 2 s, 40 gave the same text and 7
+failed, all within 30 s after the switch. None failed during the trials.
+
+**Any warning of that start is a failure.** A real start does without a damaged `floor`, `checkpoint` or totals, and now says so. A test garbles each file of each
+role's folder in turn, and wants the trial to fail. The trial had also left out `scope`, `programs` and `release`, which it now reads, and `secrets` and
+`invitation`, for which it gets random ones. Those two have no checksum, so a build that misreads them without an error still passes. `source` is read only by `--join`.
 
 At first the switching block took a snapshot, so that the new release would run no old block again. That is gone, since every block that is too large to keep
 as effects now takes one. A gap remains, which was read and not run: with thousands of late hosts the switching block is that large, and a relay that missed it
@@ -116,6 +145,11 @@ releases could not talk. None forked, lost its verdict, banned an honest host or
 hosts, held answers stayed refused, since the late never came. In one, a gateway's entries were a late relay and a liar, so it had no path. Thirteen more seeds
 were left out, since their cheat was not dropped in time before the vote. The script is not kept.
 
+Those five were run again and traced. All are the rule of sides, and no fault of the switch. Each failing gateway had lost an entry
+that was late, and had begun to rest a replacement. In the four, that left three of six ready hosts that may read: a writer and two jurors, where three must
+pass. In the fifth it left one entry, where a query needs two. Serving would have meant moving a reader to the address side early. Once the late nodes were
+started, none of 90 held queries failed, on any of the five seeds. Counting gateways' entries in the threshold is not possible, since the ledger doesn't know them.
+
 **On real processes,** once each:
 
 - A private network switched, with a relay, a host and two gateways that had joined by links.
@@ -128,10 +162,12 @@ were left out, since their cheat was not dropped in time before the vote. The sc
 - The run of 100 nodes, at `4359e81e`, with seed 4 and on 32 shared cores, gave 2,604 answers and no wrong one. 713 queries failed, the last 31.6 s after the
   switch. Verdicts went from 6 to 9, none was lost, and no honest host was banned.
 
+**A recovery after a missed switch** was then run, on five relays and six hosts. A late relay drafted it with `--witnesses 1`, folders from before the vote signed,
+and a late host confirmed the halt. Both ledgers ran, at blocks 84 and 236. That is worse than the usual limit of few witnesses: the running ledger was in reach,
+and no witness could ever stop the old one, since they can't talk. `recover` had taken a refused handshake for silence. It now stops at a relay that names a later
+release. A liar can say that too, so `--gone` overrules it, as it does any relay that answers. Where the wire format was kept, the late relay saw the switch by itself.
+
 **Left:**
 
-- A host's trial [loads no weights](../docs/known-issues.md). Loading them needs memory twice, and may download.
-- A build that can't read relays' `floor` passes the trial, since a relay starts without one. Its seats would all count as having lost their votes.
 - Relays that have gone stay listed once a third have, and count as unready. With 7 of 20 gone, the switch waited until the founders voted for `shrink`.
-- Read, and not run: founders who were all off at the switch could recover the old ledger, if they lowered its witnesses. `recover` takes relays of another release
-  for gone, though it shows which release they name. And on Windows, `exec` starts another process and ends the first.
+- Read, and not run: on Windows, `exec` starts another process and ends the first.

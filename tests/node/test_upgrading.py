@@ -5,20 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from hearthnet.cli import rehearse
 from hearthnet.ledger import readiness
-from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.switch import PREPARED_GAP_MS
 from hearthnet.ledger.state.transactions import RetireModel, UpgradeTo
-from hearthnet.models import loader
-from hearthnet.models.catalog import BUILT_IN
-from hearthnet.models.engine import EngineError
 from hearthnet.node import programs, upgrading
 from hearthnet.node.config import make_config
-from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
-from tests.ledger.book_rig import MODEL, START, Rig, application, key, names
+from tests.ledger.book_rig import MODEL, Rig, key
 from tests.ledger.test_switch import LATER, LATEST
 
 pytestmark = pytest.mark.real
@@ -85,26 +78,3 @@ def test_a_second_vote_for_a_release_waits_for_a_new_trial(tmp_path, monkeypatch
         assert host.counts
 
     asyncio.run(scene())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A host's trial loads no weights.")
-def test_a_trial_finds_that_the_new_release_cannot_load_the_hosts_model(tmp_path, monkeypatch):
-    model, folder, prepare = BUILT_IN["smollm2-135m"], Folder(tmp_path), loader.prepare_engine
-
-    def prepare_only_stand_ins(runtime, wanted, *settings):
-        if wanted == model:
-            raise EngineError("this release can't read these weights")
-        return prepare(runtime, wanted, *settings)
-
-    monkeypatch.setattr(loader, "prepare_engine", prepare_only_stand_ins)
-    monkeypatch.setattr(rehearse, "check_library", Mock())
-    founders = {key(name).id: application(name, model=model.name) for name in names("r", 4) + names("h", 5)}
-    folder.genesis = found("test", START, Parameters(), [model], founders)
-    folder.key, folder.operator = key("h0"), key("operator of h0")
-    folder.config = make_config({"role": "host", "model": model.name}, "a test")
-    trouble = ""
-    try:
-        asyncio.run(rehearse._start(folder))
-    except SetupError as error:
-        trouble = str(error)
-    assert "these weights" in trouble

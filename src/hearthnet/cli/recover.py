@@ -33,6 +33,7 @@ from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch
 from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
+from hearthnet.net.link import LATER_VERSION
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError, reporting
@@ -44,7 +45,8 @@ from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.node.verdicts import page_after
 from hearthnet.node.visit import CATCH_UP_BLOCKS, LEAP_SECONDS, RELAYS_ASKED, Visit, visit
-from hearthnet.relay.checkup import answers
+from hearthnet.relay.checkup import answers, ask_relays
+from hearthnet.relay.reach import WantReport
 
 # Blocks to wait for in the last step. The founders have each made sure of the halt, and relays check again.
 _LAST_LOOK_BLOCKS = 1
@@ -465,12 +467,18 @@ async def _gone(visitor: Visit, relays: Sequence[Node], named: Sequence[str]) ->
     for start in named:
         if sum(relay.id.hex().startswith(start) for relay in relays) != 1:
             raise SetupError(f"{start!r} is not the start of one relay's id; status --network lists them")
-    up = await asyncio.gather(*(answers(visitor.runtime, relay.address, relay.id) for relay in relays))
-    return [
-        relay
-        for relay, answered in zip(relays, up, strict=True)
-        if not answered or relay.id.hex().startswith(tuple(named))
-    ]
+    others = {relay.id: relay.address for relay in relays if not relay.id.hex().startswith(tuple(named))}
+    up = await asyncio.gather(*(answers(visitor.runtime, address, id) for id, address in others.items()))
+    alive = set(compress(others, up))
+    # After a switch to another wire format, no witness could ever stop a recovery of the old ledger.
+    said = await ask_relays(visitor.runtime, {id: others[id] for id in others.keys() - alive}, WantReport())
+    if later := sorted(id.hex()[:16] for id, reply in said.items() if str(reply).startswith(LATER_VERSION)):
+        raise SetupError(
+            f"these relays say that they run a later release: {' '.join(later)}. If the network has switched "
+            "to it, a recovery would split it for good, so ask their operators. Install that release, and "
+            "run: hearthnet upgrade PROGRAM. Only if it has not, name them with --gone"
+        )
+    return [relay for relay in relays if relay.id not in alive]
 
 
 def _show(gone: Sequence[Node]) -> None:

@@ -2,14 +2,22 @@
 
 `copy DIR WORDS...` starts the node of a copied folder without a network, and prints this release.
 `look DIR` follows the ledger from a folder's checkpoint, and prints the release that its network runs.
+
+A copy's start is the real one, but for what the running node holds: its addresses, memory and GPU. A real
+start warns of what it has to do without, such as a file that it can't read. Here any warning is a failure.
 """
 
 import argparse
 import asyncio
+import logging
+import os
+import sys
 from contextlib import ExitStack, closing
+from logging.handlers import BufferingHandler
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from hearthnet import RELEASE
 from hearthnet.cli.main import parser_for
@@ -17,8 +25,6 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.service import GatewayService
 from hearthnet.host.service import HostService
 from hearthnet.ledger.follow import checkpoints
-from hearthnet.models.catalog import check_library
-from hearthnet.models.engine import EngineError
 from hearthnet.models.standin import STANDIN
 from hearthnet.net.runtime import LinkHandler
 from hearthnet.net.sockets import SocketRuntime
@@ -26,21 +32,23 @@ from hearthnet.node import system
 from hearthnet.node.config import HostConfig, RelayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
-from hearthnet.node.programs import RUN_SECONDS
+from hearthnet.node.programs import RUN_SECONDS, named, switched_to
 from hearthnet.node.routes import add_routes
 from hearthnet.node.service import Service, wait_until
-from hearthnet.node.state import check_state, open_state
+from hearthnet.node.state import open_state
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.ledger_process import LedgerProcess
 from hearthnet.relay.service import RelayService
 
 # A look at the ledger outlasts the 5 s for which relays that have just started give no old blocks.
 _LOOK_SECONDS = 10.0
+# Room for a self-test, with a long template.
+_CONTEXT_TOKENS = 1024
 
 
 class _Offline(SocketRuntime):
-    def __init__(self) -> None:
-        super().__init__(asyncio.get_running_loop())
+    def __init__(self, folder: Folder) -> None:
+        super().__init__(asyncio.get_running_loop(), folder.proxy, folder.scope())
         self.close()
 
     def listen(self, address: str, key: SigningKey, handler: LinkHandler) -> None:
@@ -60,9 +68,13 @@ def run(args: argparse.Namespace) -> int:
         return 0
     if args.words:
         parser_for(args.words).parse_args(args.words)
+    os.environ["HF_HUB_OFFLINE"] = "1"  # The hub's client reads this when it is imported.
+    logging.getLogger("hearthnet").addHandler(warned := BufferingHandler(sys.maxsize))
     folder.lock.take()
-    check_state(folder)
+    named(folder), switched_to(folder)  # A real start reads these to see whether it must give way.
     system.run(_start(folder))
+    if warned.buffer:
+        raise SetupError(warned.buffer[0].getMessage())
     print(RELEASE)
     return 0
 
@@ -91,19 +103,20 @@ async def _start(folder: Folder) -> None:
 
 
 def _open(folder: Folder, stack: ExitStack) -> Service:
-    """A host gets the stand-in, since the running one has the memory for its weights."""
     if isinstance(config := folder.config, RelayConfig):
         return RelayService(folder, config, runtimes=_offline)
-    store = stack.enter_context(open_state(folder, runtime := _Offline()))
+    store = stack.enter_context(open_state(folder, runtime := _Offline(folder)))
     if not isinstance(config, HostConfig):
         return GatewayService(folder, config, runtime, store)
-    try:
-        if model := checkpoints.load(folder.genesis, store)[1].models.get(config.model):
-            check_library(model)
-    except EngineError as error:
-        raise SetupError(str(error)) from error
-    return HostService(folder, config, STANDIN, runtime, store)
+    models = checkpoints.load(folder.genesis, store)[1].models
+    if not config.model and len(models) > 1:  # Its settings are read-only, and the network had one model.
+        raise SetupError(f"set `model` in its config.toml to one of: {', '.join(models)}")
+    # A host whose model is retired may name a program, but doesn't say that it is ready.
+    model = models.get(config.model or next(iter(models), ""), STANDIN)
+    model = replace(model, context=min(model.context, _CONTEXT_TOKENS))
+    config = replace(config, gpu_layers=0, max_streams=1, cache_tokens=1)
+    return HostService(folder, config, model, runtime, store, mapped=True)
 
 
 def _offline(folder: Folder) -> tuple[SocketRuntime, SocketRuntime]:
-    return (runtime := _Offline()), runtime
+    return (runtime := _Offline(folder)), runtime

@@ -45,7 +45,7 @@ _LOOK_SECONDS = 5.0
 _LOOKS_A_SAVE = 12
 
 
-def engine_settings(config: HostConfig) -> EngineSettings:
+def engine_settings(config: HostConfig, mapped: bool = False) -> EngineSettings:
     return EngineSettings(
         profile=config.profile,
         streams=config.max_streams,
@@ -56,6 +56,7 @@ def engine_settings(config: HostConfig) -> EngineSettings:
         memory_gb=config.memory_gb,
         disk_gb=config.disk_gb,
         low_priority=config.low_priority,
+        mapped=mapped,
     )
 
 
@@ -70,6 +71,7 @@ class HostService(ListedService):
         runtime: Runtime,
         store: Store,
         build: Callable[..., Host] = Host,
+        mapped: bool = False,
     ) -> None:
         self._config = config
         self._model = model
@@ -78,7 +80,7 @@ class HostService(ListedService):
         self._giving_way = False
         self._totals = Totals(folder.store_path.with_name("totals.json"))
         try:
-            loader = Loader(runtime, model, engine_settings(config))
+            loader = Loader(runtime, model, engine_settings(config, mapped))
         except EngineError as error:
             raise SetupError(str(error)) from error
         if advice := unused_gpu(model, config.gpu_layers):

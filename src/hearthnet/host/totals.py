@@ -1,13 +1,16 @@
 """What a host has given, and what that has cost its owner, over all its runs."""
 
 import contextlib
+import logging
 import time
 from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_json, write_json
+from hearthnet.node.files import exists, read_json, write_json
+
+log = logging.getLogger(__name__)
 
 
 class Totals:
@@ -17,8 +20,11 @@ class Totals:
         self._path = path
         self._last_run: Mapping[str, float] = {}
         self.sums: dict[str, float] = {}
-        with contextlib.suppress(SetupError):
-            self.sums = read_json(path, dict[str, float], "a host's totals")
+        try:
+            if exists(path):
+                self.sums = read_json(path, dict[str, float], "a host's totals")
+        except SetupError as error:
+            log.warning("Its totals begin anew: %s", error)
 
     def update(self, this_run: Mapping[str, float], now: time.struct_time) -> None:
         """`this_run` has figures that have only grown since the process started.

@@ -1,6 +1,5 @@
 """The models that come with the package, and the engine that a model on the ledger asks for."""
 
-import importlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -66,14 +65,6 @@ def check_engine(model: Model) -> None:
             f'{model.name} needs the engine "{model.engine}", and this version of Hearthnet has only '
             f'"{llama.ENGINE}" and "{standin.ENGINE}". Correct the model\'s description, or upgrade.'
         )
-
-
-def check_library(model: Model) -> None:
-    """Raises EngineError if this installation lacks what runs the model."""
-    check_engine(model)
-    if model.engine == llama.ENGINE:
-        with llama_extra():
-            importlib.import_module("hearthnet.models.llama.self_test")
 
 
 def _profile(settings: EngineSettings) -> Profile:

@@ -42,6 +42,9 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """The most disk for models that the host fetches only to judge them."""
     low_priority: bool = False
     """Whether the model's threads run behind other programs."""
+    mapped: bool = False
+    """Whether the weights stay in their file, and take only memory that is idle. They would change with it
+    after their check, so such an engine must neither serve nor judge."""
 
     @property
     def cap(self) -> float:

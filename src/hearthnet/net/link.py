@@ -36,6 +36,7 @@ _MAX_OPENING_BYTES = signing.ID_BYTES + signing.SIGNATURE_BYTES + 16
 
 _UPGRADE = "Every node of a network needs the same release: ask a founder which, and upgrade the older."
 OTHER_VERSION = f"The relays run another release of Hearthnet than this node. {_UPGRADE}"
+LATER_VERSION = f"{OTHER_VERSION} They name"
 HUNG_UP = (
     "The relays hang up on this node's handshake, as those of an older release do, or a port forward whose "
     f"relay is down. {_UPGRADE}"
@@ -52,7 +53,7 @@ def _mismatch(refusal: bytes) -> str:
         return ""
     if not is_later(release := named.decode(errors="replace"), RELEASE):
         return OTHER_VERSION
-    return f"{OTHER_VERSION} They name {release}. Once that is installed, run: hearthnet upgrade PROGRAM"
+    return f"{LATER_VERSION} {release}. Once that is installed, run: hearthnet upgrade PROGRAM"
 
 
 class SecureLink:

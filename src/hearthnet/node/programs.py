@@ -3,7 +3,7 @@
 Invariants:
 1. Only a path from the folder's `programs` runs, and only the owner's command writes that. The network gives
    no more than a release's number.
-2. A rehearsal is on a copy that has keys of its own, so the node's are never copied, and sign nothing there.
+2. A rehearsal is on a copy that has keys and secrets of its own, so the node's are never copied.
 3. The folder's `release` never goes down, and no earlier program runs the node again.
 
 Old commands go on reading these two files and calling `hearthnet rehearse`, so no release may change them.
@@ -30,8 +30,8 @@ from hearthnet.node.lock import editing
 from hearthnet.node.system import is_anothers
 from hearthnet.releases import is_later, is_release
 
-# Enough to replay the largest ledger on a busy machine.
-RUN_SECONDS = 300.0
+# Enough to replay the largest ledger on a busy machine, and to test a large model without its GPU.
+RUN_SECONDS, TRIAL_SECONDS = 300.0, 1800.0
 _POLL_SECONDS = 0.1
 # How much of the end of a program's output is read.
 _OUTPUT_BYTES = 1000
@@ -97,7 +97,7 @@ async def rehearse(folder: Folder, program: str, words: Sequence[str] = ()) -> s
     try:
         with tempfile.TemporaryDirectory(prefix=_COPY, dir=folder.path) as copy:
             await asyncio.to_thread(_copy, folder, Folder(Path(copy)))
-            release = await _run(program, "copy", copy, *words)
+            release = await _run(program, TRIAL_SECONDS, "copy", copy, *words)
     except (OSError, StoreError) as error:
         raise SetupError(f"can't try {program} on a copy of {folder.path}: {error}") from error
     if not is_release(release):
@@ -108,7 +108,7 @@ async def rehearse(folder: Folder, program: str, words: Sequence[str] = ()) -> s
 async def look_ahead(folder: Folder, program: str) -> str:
     """The network's release, as far as this program can prove it from the folder's checkpoint."""
     with suppress(OSError, SetupError):
-        return await _run(program, "look", str(folder.path))
+        return await _run(program, RUN_SECONDS, "look", str(folder.path))
     return ""
 
 
@@ -127,20 +127,24 @@ def _copy(folder: Folder, copy: Folder) -> None:
     copy.path.chmod(0o700)
     for key in keys:
         write_key(copy.path / key, SigningKey(os.urandom(32)), durable=False)
+    if exists(folder.secrets_path):
+        write_file(copy.secrets_path, os.urandom(32), durable=False)
+    if invitation := folder.invitation:
+        copy.write_invitation(os.urandom(len(invitation)), durable=False)
     copy_store(folder.store_path, copy.store_path)
 
 
-async def _run(program: str, *words: str) -> str:
+async def _run(program: str, seconds: float, *words: str) -> str:
     """The last line that `hearthnet rehearse` prints."""
     with tempfile.TemporaryFile() as output:
         line = [program, "rehearse", *words]
         process = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         try:
-            async with asyncio.timeout(RUN_SECONDS):
+            async with asyncio.timeout(seconds):
                 while process.poll() is None:
                     await asyncio.sleep(_POLL_SECONDS)
         except TimeoutError:
-            raise SetupError(f"{program} did not finish within {RUN_SECONDS:.0f} s") from None
+            raise SetupError(f"{program} did not finish within {seconds:.0f} s") from None
         finally:
             process.kill()
             process.wait()

@@ -1,6 +1,7 @@
 """Opening a node's `state` folder, with errors that name the remedy."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -21,6 +22,8 @@ from hearthnet.node import copies, system
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import draft_of, exists, read_bytes, write_after, write_file
 from hearthnet.node.folder import Folder
+
+log = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -84,6 +87,7 @@ def trust_checkpoint(folder: Folder, store: Store) -> None:
         with suppress(PeerError):
             if copy := store.get(disk.CHECKPOINT):
                 checkpoints.read(folder.genesis, copy)
+                log.warning("%s can't be read, so the store's copy is used.", folder.checkpoint_path)
                 store.write({disk.CHECKPOINT: copy})
                 return
         raise SetupError(f"{folder.checkpoint_path} is damaged; --join again with a new link") from error
@@ -156,6 +160,8 @@ def _trusted_mark(folder: Folder, store: Store) -> Mark:
     """The file's, or else the store's. That or a copy may be old, and so vouches for no votes."""
     mark = marks.unpack(folder.mark)
     if not mark:
+        if folder.mark:
+            log.warning("%s can't be read, so this relay can't vouch for its last votes.", folder.mark_path)
         mark = marks.read(store.get(disk.MARK) or folder.mark)
     elif not copies.is_copy(folder, mark):
         return mark

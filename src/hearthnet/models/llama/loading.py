@@ -32,8 +32,8 @@ class Loading:
     def load(self, path: Path) -> None:
         with self._lock:
             if not (self.network or self._closed):
-                plan = self.planner.plan(self._cap, loaded=False)
-                self._start(Network(path, self._settings.gpu_layers), plan)
+                plan = self.planner.plan(self._cap, loaded=self._settings.mapped)
+                self._start(Network(path, self._settings.gpu_layers, mapped=self._settings.mapped), plan)
 
     def limit(self, cap: float) -> None:
         """From now on, take at most this many bytes beside the weights."""

@@ -219,7 +219,7 @@ def _gpus() -> Iterator[tuple[ctypes.c_void_p, int, int]]:
 class Network:
     """A model's weights. A `dry` one has only their shapes, and its contexts are only for their sizes."""
 
-    def __init__(self, path: Path, gpu_layers: int = -1, dry: bool = False) -> None:
+    def __init__(self, path: Path, gpu_layers: int = -1, dry: bool = False, mapped: bool = False) -> None:
         pages = HugePages()
 
         def on_progress(share: float, user_data: object) -> bool:
@@ -231,8 +231,8 @@ class Network:
             n_gpu_layers=gpu_layers,
             # With a GPU in the list, llama.cpp would send it large batches even so.
             devices=None if gpu_layers else ctypes.addressof(_NO_DEVICES),
-            # The weights are copied into memory. Mapped ones would change with the file, after its check.
-            load_mode=llama.LLAMA_LOAD_MODE_NONE,
+            load_mode=llama.LLAMA_LOAD_MODE_MMAP if mapped else llama.LLAMA_LOAD_MODE_NONE,
+            **({"use_extra_bufts": False} if mapped else {}),  # Those would hold rearranged copies.
             lazy_mode=llama.LLAMA_LAZY_MODE_OFF,
             no_alloc=dry,
             progress_callback=llama.llama_progress_callback(on_progress),

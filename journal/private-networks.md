@@ -118,3 +118,32 @@ It took 31 lines. With all founders online the gate settled 1.0 to 1.5 s after t
 
 **Left.** Until it settles, all is as before, which has a known issue. A colluder that made the first key can also release it late and have it win, which spoils the links shared meanwhile.
 And no late key helps any more if every member has lost the secret and its maker is gone. The founders then vote again.
+
+## A second tester's findings
+
+It was a model too, and tested the first one's fixes, and what no one had run.
+
+**The rule for a stalled entry trusted the wall clock.** An entry whose clock was an hour behind still let old links in while its ledger stalled. One whose clock was an hour ahead gave no grace, even with a lease.
+Both failed on whole simulated nodes. An entry's time now runs on from its last leased block, by the monotonic clock. The wall clock counts only from its start until its first lease.
+
+**That rule delays no return of service.** These are simulated public networks of 10 relays and 8 hosts, with one query a second and three seeds each:
+
+| Fault | With the rule | Without it |
+|---|---|---|
+| Half of the relays paused for 97 to 111 s: the first answer after that | 2.5 to 3.2 s | The same |
+| ... killed | 2.5 to 3.2 s | The same |
+| ... cut off | 2.3 s | The same |
+| Two of a gateway's entries stalled: failed of 120, and the slowest | None, 0.7 s | None, 0.3 s |
+| Three stalled: failed of 120 | 18 | 74 to 76 |
+
+No query failed after the first answer. A late block changes nothing, by reading: doors refuse when the lease ends, which is sooner.
+
+**The lab's scenarios kept every check** in networks that were founded private: `recovery` with seeds 1 to 4, `restores` with 1, and `random` with 1, 3, 4 and 5. All but the first had a second vote under load, and gateways got each secret at once.
+Four had lying relays. The faults were kills, pauses, cuts, full disks, new keys, a wrong clock, fuzzing and overload. Three were also run in public, where they completed 319, 841 and 904 queries, against 320, 837 and 892.
+
+**Recoveries and an upgrade held,** once each on real processes, with the official OpenAI client. The recoveries have a simulated test too.
+
+- After a recovery from the loss of three relays of seven, the same link got an answer 15 s after the survivor's restart.
+- After one that forfeited a vote, the earlier secret got answers again, and the forfeited one didn't. Repeating the vote shut out both, and a new link worked.
+  As in any network, nodes that had seen the lost blocks needed a link, which brings nothing while the ledger is halted.
+- Through a switch between two wire formats (5 relays and 6 hosts), a gateway kept its secret, and gave no answers for 10 s.

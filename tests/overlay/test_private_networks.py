@@ -544,10 +544,11 @@ def test_a_founder_cannot_mark_its_guests_with_a_late_key(monkeypatch):
     network = town()
     make_private(network)
     network.world.run(6)
-    keys = ledger_of(network).roster.gate.keys
+    ledger, keys = ledger_of(network), set()
+    ledger.watch(lambda changes: keys.update(ledger.roster.gate.keys))
     secret = add_own_key(network)
     network.world.run(MINUTE)
-    assert not is_marked(monkeypatch, network, secret) and ledger_of(network).roster.gate.keys == keys
+    assert not is_marked(monkeypatch, network, secret) and len(keys) == 1
 
 
 def test_a_founder_cannot_mark_its_guests_with_the_first_key(monkeypatch):

@@ -73,7 +73,7 @@ No message is new, no relay's word is believed, and a turn never draws more rela
 [Kept middles lost once](the-middle-relay.md#fresh-or-sticky), since an entry could fail each until it had a friend, and then learn every host. Three limits answer that:
 
 - A route never goes to another host. So a friend tells nothing new.
-- **Routes that were enough stay together, even one that failed.** So one entry can't force a new draw on a request of three shares. After a repair, only the route that spoke first is kept.
+- **Routes that were enough stay together, even one that failed.** So dropping one of three shares forces no new draw, though [other tricks do](#a-testers-findings). After a repair, only the route that spoke last is kept.
 - A request takes the routes away. So a batch under one salt doesn't crowd onto three middles.
 
 **A repeat waits for a replacement only if a door has pleaded a crowd.** That is the last page's cure A. A replacement and then a repeat took 0.67 s, and takes 0.48.
@@ -130,3 +130,52 @@ An entry's own probes can't. But at two a second it meets each of 300 relays eve
 - A lying entry stays. It is over a third of the blame.
 - Hearings keep no routes, though a conversation's circle is asked at every turn.
 - No repair rule went. The replacement is also how a third door is asked.
+
+## A tester's findings
+
+The tester was a model. It read the code, and wrote [further liars](../experiments/keeping-routes-tested.patch). None of its runs broke a promise.
+
+**A relay that cut answers was kept for good. That is fixed.** Routes were chosen at the first frame, and a host sends the rest on the fastest path. One such middle stalled 12 turns of 12 for 1.2 s, and none with fresh routes.
+Now any further path counts as a repair, and the route of the last frame is kept. These are simulated: 20 relays, three liars, four turns of 200 tokens, gateways that keep their scores, and 2,000 queries on seeds 51 and 52.
+
+| Answers that needed a new way back, % (and KB) | Fresh routes | Kept, at first | Kept, now |
+|---|---|---|---|
+| Liars who cut every answer | 38 (25.0) | 43 (25.4) | **24** (24.6) |
+| The lab's liars | 20 (27.2) | 20 (27.1) | **13** (26.2) |
+
+It has a price: an entry and its middle see a door in 10% of these conversations, where it was 5 to 8%. With fresh routes it is 13 to 14%.
+
+**One entry can force new draws after all.** It can plead an overload, so that the next turn goes without it, and now it can also cut an answer. With a sixth of the middles for friends, the first trick won it one for good in two conversations of four.
+No rule stops that and also gets rid of lying middles, since a gateway can't tell who broke a path.
+
+**So do long conversations give colluders more? More turns, but of fewer conversations.** These have 16 turns, among 60 relays: about 6,400 queries of 400 conversations, simulated on the same seeds. Each cell is a percentage with fresh routes, and then with kept ones.
+The last two liars need no timing: they drop a share, or cut an answer, unless the next relay is a friend. Only the last row has the fix above, which opens that way.
+
+| Liars | Queries: entry and door | Queries: entry, and any middle or door | Queries: a whole path | Conversations: host learned | ... entry and own middle | ... a whole path |
+|---|---|---|---|---|---|---|
+| The lab's | 16, 14 | 26, 20 | 1.0, 1.1 | 43, 32 | 40, 15 | 10, 4 |
+| Ring | 19, **21** | 28, 24 | 1.2, **1.7** | 43, 32 | 39, 13 | 12, 2 |
+| Dropping | 17, **19** | 27, 22 | 1.0, **2.4** | 43, 32 | 41, 14 | 11, 4 |
+| Cutting | 17, **18** | 27, 25 | 0.8, **1.7** | 43, 31 | 39, 11 | 9, 2 |
+
+The rise in the first column is no larger than with four turns. The bold figures count again a host that colluders have already learned, so the conversations' columns are what they know. Hosts asked for a query did not rise. So kept routes stay.
+
+**The extra bytes on real processes did not come again.** The command was the one above, with `--seconds 60`, on five cores that simulations and tests shared at low priority. "Before" is the same program with both changes switched off. No query failed or was wrong.
+
+| Before, after | Relays' KB | Prompts that hosts got, for each query | Added seconds: p50 | p99 | Longest pause: p90 | The load's lag: p99 |
+|---|---|---|---|---|---|---|
+| Seed 43 | 68.2, 61.9 | 1.44, 1.33 | 0.25, 0.27 | 2.46, 2.35 | 0.69, 0.45 | 0.005, 0.015 |
+| Seed 44 | 62.7, 62.1 | 1.35, 1.31 | 0.23, 0.27 | 2.31, 2.17 | 0.56, 0.47 | 0.007, 0.046 |
+| Seed 45 | 73.1, 68.6 | 1.55, 1.43 | 0.26, 0.29 | 2.73, 2.44 | 0.51, 0.46 | 0.016, 0.035 |
+
+In all six pairs the bytes rise and fall with the number of prompts that hosts got, so they are probably the routing's luck. **But the median was 0.02 to 0.04 s worse in these three, and we don't know why.** The load lagged more in them too, and the simulation shows no such loss.
+
+**What held.** Simulated clubs of 3 to 12 relays had a relay or the host killed, paused or restarted between turns. Kept and fresh routes completed 317 turns each, of 348, and shared relays equally often.
+On 19 real processes, the `openai` client ran 324 turns while ten relays and two hosts were killed or paused. None failed or was wrong.
+
+**What was left.**
+
+- A kept door outranks the entries' word that it is down. Two dead ones cost a long turn 0.4 s and two more shares. But another door would show the middle a second, and two entries could order that at will.
+- A kept door that knows the address stays too, while under two others work: 29 paths against 11, in one club of four relays. It has learned that host already.
+- A mute middle that is kept has its honest entry and door suspected at each turn. That stops at a score that only reorders them.
+- An entry sees that a conversation has kept its host, and can rule out those that left meanwhile. Short uploads hinted at that before. We reasoned this, and didn't measure it.

@@ -66,6 +66,15 @@ is a few blocks old.
 A wrong guess: the guide first said to retire the old model once `status` counts the new one's jurors. It counted all six
 3 s after the vote, because a member that is loading isn't counted as lacking for a minute. The guide now says to wait.
 
+**A tester,** who was a model and wrote none of this, found three faults in the restart. A stop signal during its drain cut
+the running answers, and a request to leave ended the process without leaving. One that came while the model was being
+closed was lost, so the node started again, at an upgrade too. A signal during that drain now stops the node as usual. One
+that comes later, or the file `leave`, calls the restart off. These are tested with a mocked service.
+
+Five real hosts then went from SmolLM2-135M to 360M, in one run. Each restarted once, and the first answer came 29 s after
+the vote. In another, `memory_gb` left no room for the new model, and a host that was looked at stayed and said why. A
+read-only `config.toml` was not run. By the code, the host stays, since it can't save the setting.
+
 ## Left as it is
 
 - **Every user needs a new link after a leak,** and a restart. Anything that handed them one would hand it to the leak too.

@@ -6,7 +6,7 @@ import logging
 import signal
 import subprocess
 import sys
-from unittest.mock import MagicMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -17,6 +17,7 @@ from hearthnet.node import folder as folders
 from hearthnet.node import process
 from hearthnet.node.config import make_config
 from hearthnet.node.errors import SetupError
+from hearthnet.node.listed import ListedService
 from hearthnet.node.service import Service
 
 pytestmark = pytest.mark.real
@@ -67,6 +68,45 @@ def test_only_a_gateways_links_share_their_stretches(role, monkeypatch):
     with pytest.raises(SetupError):
         asyncio.run(process._run([folder], open_service))
     assert shared == [role == "gateway"]
+
+
+@pytest.mark.parametrize(
+    ("number", "during", "stops"),
+    [
+        (None, "", [False]),
+        (signal.SIGTERM, "draining", [False]),
+        (process.LEAVE_SIGNAL, "draining", [True]),
+        (signal.SIGTERM, "closing", [False]),
+        ("the file `leave`", "closing", [False]),
+    ],
+)
+def test_a_node_that_is_starting_again_obeys_its_owner(tmp_path, monkeypatch, number, during, stops):
+    """`stops` are those that ran to their end, each with whether it left the roster."""
+    folder, ended, due = Mock(leave_path=tmp_path / "leave"), [], [during]
+    service = MagicMock(ListedService, sockets=None, program=Mock(), folder=folder)
+
+    def reach(stage):
+        if stage in due:
+            folder.leave_path.touch() if isinstance(number, str) else signal.raise_signal(number)
+            due.clear()
+
+    async def stop(leave):
+        reach("draining")
+        await asyncio.sleep(0.05)
+        ended.append(leave)
+
+    service.stop, service.close = stop, lambda: reach("closing")
+    monkeypatch.setattr(process, "_serve_http", AsyncMock())
+    monkeypatch.setattr(process, "collect_regularly", Mock())
+    monkeypatch.setattr(process, "Upgrading", lambda *_: Mock(switched=asyncio.Future(), attend=AsyncMock()))
+    watched = (*process.STOP_SIGNALS, process.HANGUP_SIGNAL, process.LEAVE_SIGNAL)
+    handlers = {each: signal.getsignal(each) for each in watched}
+    try:
+        again = asyncio.run(process._run([folder], lambda *_: service))
+    finally:
+        for each, handler in handlers.items():
+            signal.signal(each, handler)
+    assert (bool(again), ended) == (not number, stops)
 
 
 def test_a_node_that_could_not_print_its_greeting_logs_its_condition(monkeypatch, caplog):

@@ -77,6 +77,21 @@ def place(queue: Sequence[Job], job: Job, stake: float, stream_free: bool) -> in
     return min(reversed(costs), key=costs.__getitem__)
 
 
+def trade(queue: list[Job], audit: Job, index: int) -> int:
+    """A better place than `index` for a short audit, if a much longer one is ahead. That moves to `index`.
+
+    Long audits can use up a prompt's leeway, so that no short one may pass it. A trade makes no prompt later.
+    """
+    longer = [other for other in queue[:index] if not other.answer and audit.left < AUDIT_WEIGHT * other.left]
+    if not longer:
+        return index
+    vacated = queue.index(longer[-1])
+    for other in queue[vacated + 1 : index]:
+        other.late -= longer[-1].left
+    queue.insert(index - 1, queue.pop(vacated))
+    return place(queue[:vacated], audit, inf, stream_free=True)
+
+
 def finish_time(
     jobs: Sequence[Job], running: Iterable[Job], backend: Backend, streams: int, now: float
 ) -> float:

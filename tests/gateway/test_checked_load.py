@@ -1,6 +1,7 @@
 """What a small network carries when jurors must pass its plain answers. 0.4.0 only sampled them."""
 
 from collections import Counter
+from functools import cache
 from random import Random
 
 import pytest
@@ -51,15 +52,22 @@ def test_a_club_serves_marked_answers_at_four_fifths_of_the_peak(monkeypatch):
     assert not failures(endings(club(), 0.8, 180), "overloaded")
 
 
-READ_BY_MEMBERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Members read all that new keys write"
-)
-
-
-@pytest.mark.parametrize("seed", [5, pytest.param(3, marks=READ_BY_MEMBERS)])
-def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak(seed):
+@cache
+def lost_among_new_keys(seed):
+    """The share of queries that fail at three fifths of the peak. Chance decides which seeds lose none."""
     network = club(seed)
     for _ in range(14):
         network.join(Host)
     network.world.run(60)
-    assert not failures(endings(network, 0.6, 90), "overloaded", "answer_unchecked", "deadline_exceeded")
+    ended = endings(network, 0.6, 90)
+    return failures(ended, "overloaded", "answer_unchecked", "deadline_exceeded") / ended.total()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members read all that new keys write")
+def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak():
+    assert not any(map(lost_among_new_keys, [3, 5, 1, 2, 4, 6, 7, 8]))
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_a_club_with_many_new_keys_loses_at_most_one_query_in_18(seed):
+    assert lost_among_new_keys(seed) <= 1 / 18

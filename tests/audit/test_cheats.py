@@ -31,10 +31,9 @@ def is_right(reading):
 def test_colluding_cheats_are_all_put_out_and_no_honest_host_is(cheats):
     town = Town(*cheats)
     assert town.load(90, until=lambda: all(map(town.is_out, town.cheats)))
-    for kind, host in zip(cheats, town.cheats, strict=True):
-        assert town.node(host).standing is (
-            Standing.SUSPENDED if kind in ("stall", "sulk") else Standing.DROPPED
-        )
+    due = [Standing.SUSPENDED if kind in ("stall", "sulk") else Standing.DROPPED for kind in cheats]
+    # A suspension can come a block before the verdict. No further query is asked.
+    assert town.world.run_until(lambda: [town.node(host).standing for host in town.cheats] == due, 5)
     assert town.honest_unharmed()
 
 

@@ -340,7 +340,7 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
     own = folder.config.model if isinstance(folder.config, HostConfig) else ""
     models = [own] if own in roster.models else roster.models
     refusals = [refusal(roster, model) or "" for model in models]
-    node = roster.nodes.get(folder.key.id)
+    node = roster.nodes.get(folder.key.id) if isinstance(folder.config, HostConfig) else None
     if text := closure(roster):
         yield Problem(Cause.CLOSED, text, *_reopening(folder, roster))
     elif not models:

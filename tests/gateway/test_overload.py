@@ -79,19 +79,23 @@ def test_an_overload_of_tool_calls_does_so_by_their_shares_of_service(seed):
     overload("jurors", 5, seed)
 
 
-def test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users(seed=1):
+def recovers(seed):
+    """Whether all is well 15 s after a minute's overload by many light users."""
     network, lot = town(seed, hosts=6, relays=7, gateways=20, entry_rate=10_000.0), Random(1)
     requests, users = documents(16_000, 10), list(network.gateways.values())
     load(network, 12, 60, requests, lot.choices(users, k=720))
     load(network, 1.8, 15, requests)
     network.finish(*(after := load(network, 1.8, 15, requests)))
-    assert all(map(done, after)) and median(took(after)) < 5
+    return all(map(done, after)) and median(took(after)) < 5
+
+
+def test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users():
+    assert recovers(1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backlog outlasts about one overload in four")
 def test_it_returns_so_on_every_network():
-    for seed in range(2, 17):
-        test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users(seed)
+    assert all(map(recovers, range(2, 17)))
 
 
 def test_a_batch_job_completes_and_uploads_each_document_about_once():

@@ -65,15 +65,17 @@ def test_strangers_own_transcripts_in_forty_lanes_cost_another_audit_no_more(hel
     assert juror.seconds_to_judge(1000, lane=b"another host") <= 2.01 + 3 * alone
 
 
-def test_a_short_held_audit_takes_a_long_ones_place_ahead_of_a_prompt_that_no_more_may_pass():
+def test_a_later_turns_audit_takes_a_long_ones_place_ahead_of_a_prompt_that_no_more_may_pass():
     juror, grades = Juror(), []
     juror.hear("first", 1000, grades.append, held=True)
     began, puller = juror.world.time, juror.start(chat(prose("prompt", 2000)), "prompt", patience=3.1)
     juror.hear("all its leeway", 650, grades.append, held=True)
-    assert juror.seconds_to_judge(100, held=True) < 0.2
+    step = chat(prose("task", 100), "Done.", "Go on.")
+    juror.engine.score(step, reference(STANDIN, step), grades.append, held=True)
+    assert juror.world.run_until(lambda: grades, 0.2)
     assert juror.world.run_until(lambda: puller.tokens, 100)
     assert juror.world.time - began <= latest(puller.generation.wait, 3.1)
-    assert juror.world.run_until(lambda: grades == [Grade.PASS] * 2, 1)
+    assert juror.world.run_until(lambda: grades == [Grade.PASS] * 3, 1)
 
 
 def test_audits_that_no_one_waits_for_leave_a_prompt_its_announced_wait():

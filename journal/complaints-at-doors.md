@@ -138,3 +138,10 @@ So among few hosts, most of the gain against a feigned pin is lost. The rule on 
 - **A door can tell some queries to slots,** since only they now tolerate a swamped host and not a late one. It sees no address. The threat model says so.
 - A host that is drawn to count a text is never turned away, however late.
 - We did not try tool calls, a real model, or overloads beyond the existing tests.
+
+## Recovery from an overload
+
+We guessed that an overload leaves honest hosts marked as late, and so slows the recovery. These are **simulated**, with the test of a minute's overload by many light users, on seeds 1 to 16.
+The median query afterwards took a mean of 3.6 s with complaints and 3.5 s without, and 5 and 4 seeds failed. Without them, each run equalled that of `46e39e62`. So we found no regression, but an older fault: gateways' backlog keeps hosts full.
+
+Colluders who decline nothing, hide demand and lie as doors still read more than their share. Among 30 hosts, on seeds 1 to 8, they read 16 to 23% of queries, and 19 to 28% with false complaints. At three times the load, on two seeds, it was 42 to 44% and 56 to 57%.

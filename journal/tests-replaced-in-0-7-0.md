@@ -254,3 +254,14 @@ The first still fails if a relay keeps one number a block, which it ran. The sec
 ## Volunteers who stay
 
 Its author changed no existing test. Its tester moved two helpers out of a test in `node/test_losses.py`, with the same seeds and assertion.
+
+## Tests that chance decided
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `gateway/test_checked_load.py`, a club with many new keys | Seed 5 had been unmarked when it passed by luck. One expected failure now demands no loss on eight seeds, and a passing test holds seeds 3 and 5 to the one in 18 that the known issues state |
+| `lab/test_known_leaks.py`, colluders read no more than their share | It is still expected to fail, with the same limit. It now demands that of three seeds, with false complaints and without |
+| `gateway/test_overload.py`, service returns within 15 s | Its body moved to a helper, with the same seed and limits. A new expected failure demands the same of 15 further seeds |
+| `audit/test_cheats.py`, colluding cheats are all put out | It read standings as soon as all were out, when one that was suspended had yet to be dropped. It now allows that verdict 5 s, with no further query |

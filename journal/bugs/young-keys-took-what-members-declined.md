@@ -31,3 +31,5 @@ the keys are old or invited.
 `tests/gateway/test_checked_load.py::test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` refused 100 of 472. Of 717, it now ends 9 as `answer_unchecked`, 5 as `overloaded` and 3 as `deadline_exceeded`, and is expected to fail.
 
 In 0.7.0 its seed passes, as do five of seven others. Seed 2 loses 2 queries and seed 3 loses 40, so the bug stands, and the test has seed 3 too. We did not run those seeds on earlier code.
+
+Seed 5 then failed again. Of seeds 1 to 8, `46e39e62` fails two and loses 42 queries, and a later commit fails five and loses 25. So the expected failure now asks for all eight. The late endings that we traced had waited three minutes for jurors, and we found no cure.

@@ -179,3 +179,10 @@ On 19 real processes, the `openai` client ran 324 turns while ten relays and two
 - A kept door that knows the address stays too, while under two others work: 29 paths against 11, in one club of four relays. It has learned that host already.
 - A mute middle that is kept has its honest entry and door suspected at each turn. That stops at a score that only reorders them.
 - An entry sees that a conversation has kept its host, and can rule out those that left meanwhile. Short uploads hinted at that before. We reasoned this, and didn't measure it.
+
+## A query remembers its failed doors
+
+A test of a trusted juror behind three silent relays, of a club's seven, began to fail after an unrelated change. It had passed by chance. Each of a hearing's three tries forgot which doors had failed,
+and so again preferred those that were no readers. Strikes are now kept for the query, by host. Middles are drawn as before, since an entry can feign their failure.
+
+Calls that failed went from 11 to 2, of 60 simulated clubs. Four earlier changes to the order of doors had gained nothing. No tester has tried this one.

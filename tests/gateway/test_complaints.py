@@ -52,7 +52,9 @@ def complaints(network):
 
 
 @pytest.mark.parametrize("kind", ["picky", "picky+haggle", "picky+feign", "picky+ambush", "picky+drip"])
-def test_a_staller_soon_reads_no_more_first_turns(kind):
+def test_a_staller_soon_reads_no_more_first_turns(kind, monkeypatch):
+    for name in "BUSY_OPENINGS", "SWAMPED_OPENINGS":  # Or these queries alone would crowd it.
+        monkeypatch.setattr(f"hearthnet.relay.crowding.{name}", 1000)
     network, staller = among(f"brag+{kind}")
     early = [ask_afresh(network, staller, request(seed=seed, max_tokens=9)) for seed in range(6)]
     network.world.run(30)  # For its jurors' probes.

@@ -687,3 +687,15 @@ def test_a_recovery_keeps_the_gate_or_forfeits_the_vote_which_can_then_be_repeat
     for secret in first, second:
         assert failed(network, ask_with(network, secret)) is refusals.SHUT_OUT
     completed(network, ask_with(network, third))
+
+
+def test_a_gateway_that_is_shut_out_stops_without_waiting_for_its_audits():
+    network, _ = private_town()
+    make_private(network)
+    for seed in range(1000):
+        if network.gateway.client.keyring.shut_out:
+            break
+        network.ask(request(seed=seed, max_tokens=60))
+        network.world.run(0.25)
+    network.world.run(5)
+    assert network.gateway.auditor.open_cases and not network.gateway.unfinished

@@ -199,7 +199,10 @@ The second is stricter, and fails for a real reason: seeds 5 to 8 have 2.5 to 3.
 ## Complaints at doors
 
 A second reader, a model, finds these as strict. The dripper's assertions are unchanged, and the junk is stronger. The case that was dropped from `test_exchange.py` was for the deleted fault.
-That reader changed `frame` in `gateway/test_complaints.py` to tell the doors directly, since a gateway now complains only along a request's routes. The stallers' tests still cover the wire.
+That reader changed `frame` in `gateway/test_complaints.py` to tell the doors directly, since a gateway now complains only along a request's routes.
+A third model found that as strict: both tests that use `frame` fail if doors turn no late host away, and eight other cases fail if doors ignore what comes over the wire.
+But **`test_a_staller_soon_reads_no_more_first_turns` passed with every complaint ignored,** and an honest host was turned away just the same. Its six forced queries made the host busy.
+With `BUSY_OPENINGS` and `SWAMPED_OPENINGS` out of reach, its five cases fail without complaints, and pass with them.
 
 | Test | Change |
 |---|---|
@@ -234,7 +237,7 @@ The second reader was a model that wrote none of these.
 | `node/test_process.py`, only a gateway's links share their stretches | Its stub takes the new arguments | Yes |
 | `node/test_synced_changes.py`, files change only through one module | It excuses all of `node/programs.py`, for the trial's copy | No: that module also writes `programs` and `release`, which must outlast a power cut. A new test checks that both are synced |
 
-This one has had no second reader:
+Another model read this one, and ran it. It is stricter: five of the file's seven cases fail if the trial takes the stand-in model, as it did before.
 
 | Test | Change |
 |---|---|
@@ -243,7 +246,8 @@ This one has had no second reader:
 ## Private networks
 
 Its author changed no existing test. Its tester, a model, changed the first two. A second tester, also a model, read them and found both as strict.
-The first still fails if a relay keeps one number a block, which it ran. The second asks all that it did, sooner. The third is the second tester's, and awaits a reader.
+The first still fails if a relay keeps one number a block, which it ran. The second asks all that it did, sooner. The third is the second tester's.
+Another model found it stricter, and saw it fail both if no gate settles and if a founder may add two keys.
 
 | Test | Change |
 |---|---|
@@ -257,7 +261,8 @@ Its author changed no existing test. Its tester moved two helpers out of a test 
 
 ## Tests that chance decided
 
-These await a second reader.
+The second reader was a model that wrote none of these, and ran them. The first is stricter than 0.6.0's, which was expected to fail and had no bound. It is **weaker** than the unreleased one, in which seed 5 might lose nothing.
+The second keeps its limit of 18%, and all six of its runs are over that, with 19 to 26%. The third is as strict. The fourth is **looser by 5 s,** and demands the same standings.
 
 | Test | Change |
 |---|---|

@@ -263,6 +263,7 @@ Its author changed no existing test. Its tester moved two helpers out of a test 
 
 The second reader was a model that wrote none of these, and ran them. The first is stricter than 0.6.0's, which was expected to fail and had no bound. It is **weaker** than the unreleased one, in which seed 5 might lose nothing.
 The second keeps its limit of 18%, and all six of its runs are over that, with 19 to 26%. The third is as strict. The fourth is **looser by 5 s,** and demands the same standings.
+The fifth is stricter: its old seeds must now pass, and they fail without the fix. The sixth is that reader's own change, which another model applied. It changes no assertion.
 
 | Test | Change |
 |---|---|

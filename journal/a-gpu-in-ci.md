@@ -25,6 +25,7 @@ The stage builds at low priority beside the others, of which the longest takes s
 
 **One crash is unexplained.** In the very first run, with the matrices still on, one worker had a segmentation fault in
 `llama_backend_init`. It did not recur in 280 further starts, three or four at once.
+It came a second time in another machine's first run, under heavy load. We suspected a race for Mesa's empty cache of shaders, but 24,000 forked starts and 1,028 fresh ones, with and without a cache, had no crash.
 
 **What it can't show.** A software device rounds as its shaders say, not as CUDA or a card's matrix units do.
 [That question is open](on-a-real-gpu.md#still-unmeasured).

@@ -21,6 +21,27 @@ answer was complete and right.
 
 [The journal](cost-of-the-fixes.md) has the other figures of those runs, and what they leave out.
 
+## 0.5.0 on 118 machines
+
+One run of `f977e748` on seed 7405, by [the manual's method](../docs/performance.md#the-peak-on-118-machines). Its faults came four to five minutes later, so the second turn fell between its outages.
+
+| Stretch | Complete and right | Median | p99 |
+|---|---|---|---|
+| Minutes 2 and 3, while the first cheats are caught | 99.83% | 0.31 | 1.84 |
+| All after that, but for the two outages, 15 s before each and 30 s after | 99.990% | 0.32 | 1.94 |
+| ... up to the first outage | 99.987% | 0.31 | 1.71 |
+| ... the 30 s around an epoch's turn | 99.95% | 0.33 | 1.84 |
+| ... the 30 s after a machine of relays is destroyed | 99.988% | 0.33 | 1.77 |
+| ... the 80 s after the next turn, which moves every aged text to new hosts at once | 99.993% | 0.42 | **3.24** |
+| A site with 500 hosts and 30 relays is cut off for 40 s: other users, until 30 s after | 100% | 0.43 | 3.20 |
+| From 30 to 40 s after that heal, all users | 99.985% | 0.37 | 1.86 |
+| A third of the relays lose power for 30 s | Refused, once leases lapse | | |
+| From 30 to 60 s after they are started again | 100% | 0.30 | 1.96 |
+
+No query ended twice or late, and every wrong answer was a cheat's. Verdicts had one order and survived, bans held, and
+no honest host was punished. **One check failed:** service returned 15.2 s after the power, where 15 are allowed. The
+run doesn't check privacy. Cache hits were 81%, and a query took 87 ms of CPU in all.
+
 ## 0.5.0 beside 0.4.0
 
     hearthnet bench --traffic peak --hosts 80 --relays 30 --embedded 1066 --processes 4 --link-delay \

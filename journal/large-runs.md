@@ -98,7 +98,7 @@ A profile found one waste in the product. After each block a follower listed the
 ## The peak
 
 At `f977e748`, on seed 7405 and 118 machines: one run of 18 minutes and 2,119,241 queries. It cost 349 core-hours, 40 of them because we gave the machines back three minutes late.
-[The manual](../docs/performance.md#the-peak-on-118-machines) has the figures. In calm the median machine of gateways was 27% busy, of hosts 31% and of relays 42%, and the load was 0.1 s late at p99 over the whole run.
+[The figures](earlier-figures.md#050-on-118-machines) are with the earlier ones. In calm the median machine of gateways was 27% busy, of hosts 31% and of relays 42%, and the load was 0.1 s late at p99 over the whole run.
 
 **So the third try's collapse was the test bed's.** The same cut now cost users outside the site no query. The 1,000 users with gateways in their own processes had a p99 of 1.80 s in calm, and all users 1.86, so sharing a process no longer sways the result.
 
@@ -140,3 +140,19 @@ The 16 late seats had every block on time, so they waited for a lease and not fo
 **The question.** With this release's gateway, ledger and routing, does the whole peak keep every promise through a destroyed machine, a lost site, a power cut and a redraw of all slots?
 Is p99 1.0 s outside the outages, are 99.99% of queries right, and is service back within 15 s? The last short run had [a p99 of 7 s at a turn](where-the-time-goes.md#after-4386c6f6), which no smaller network shows,
 and we think that we have [removed its cause](finding-ones-slots.md#only-texts-that-it-holds-or-could-fetch). One machine carries a sixth of the load, so this is `peak` on its 118 machines. Its faults now come before the second turn, so that the redraw has a minute of its own.
+
+**The answer** is one run of `df1e2b76` on seed 7502, for 339 core-hours, after `miniature` had passed every check on one machine. The promises that it checks held, and 99.991% of queries were right.
+p99 was 2.6 s, and service returned after 24.7 s, so both miss, and both are worse than 0.5.0's. [The manual](../docs/performance.md#the-peak-on-118-machines) has the stretches, and [another page](where-the-time-goes.md#the-whole-peak-df1e2b76) the phases.
+
+| Seconds from the command that starts 108 relays again | 0.5.0 | Now |
+|---|---|---|
+| They have opened their stores, on one machine | 8 | 7 |
+| The first block | 11 | **17** |
+| Most queries are served | | 20 |
+| The check finds service back | 15.2 | **24.7** |
+
+**We have not traced the late block.** A restarted seat logged after 9 and 11 s that it couldn't vote, since its clock seemed 2 to 3 s ahead of the committee's. It says that too when it is short of CPU, and the busiest relays' machines were at 94 to 98% a few seconds after the restart.
+With a third of the seats restarted and 15% lying, a block may need most of those seats. After the block, two relays said for up to 2 s that too few hosts had answered the ledger, and 937 queries were refused as `no_jury`.
+`miniature` returned after 8.1 s, and 151 seats without load [after 9](#seats-on-capped-uplinks). So the next test is that power cut with 151 seats and the gateways' reconnecting, on relays that are not short of CPU.
+
+The other failed check counts queries that don't complete outside outages: 8,134 of 1.9 million. Of those, 7,191 lacked a lease and 937 a jury. We take them for the late return's, and did not date each.

@@ -155,13 +155,62 @@ For 125 hosts that is about 25 s of one machine's CPU within 18 s. At the turn t
 - **Colluders read more while hosts were late, and not otherwise.** Counting only each stretch's turns, they read 11.1% of conversations in the first run's last 80 s, and 10.9% in the second's.
   From 100 to 200 s it was 11.3 and 11.5%. In the second run's turn they read 13.3% of first turns, against 11% around it.
 
+## The whole peak: `df1e2b76`
+
+This commit adds [complaints at doors](complaints-at-doors.md), [kept routes](keeping-routes.md), [fewer slots for short turns](what-caches-can-reach.md) and [hosts that don't sweep the bulletin](finding-ones-slots.md#only-texts-that-it-holds-or-could-fetch).
+It is one run of `peak`, with its faults, on another seed and other machines. The table is of seconds 180 to 440: after the first cheats are out, with one turn and one destroyed machine, and before any outage. The load was 0.11 s late at p99.
+
+**The first turn's spike is gone, and calm is no faster than it was two changes ago.**
+
+| Added seconds | Typical (p45 to p55) | Slowest 1%, mean | ... in the redraw's minute | The slowest's longest phase, % |
+|---|---|---|---|---|
+| The load's lag, and the gateway's queue and choice | 0.011 | 0.02 | 0.70 | 0 |
+| Detours, before the host that answers is asked | 0.010 | 0.79 | **1.66** | 27 |
+| That host's paths, there and back | **0.224** | 0.44 | **1.65** | 8 |
+| Fetching a listed text | 0.003 | 0.05 | 0.03 | 0 |
+| The host's queue | 0.013 | 0.33 | 0.14 | 5 |
+| Reading the conversation again | 0.090 | 0.66 | 0.29 | 30 |
+| Reading a prefix that others had sent | 0.014 | 0.78 | 0.48 | 30 |
+| A host slower or faster than the middling | 0.012 | -0.01 | -0.01 | 0 |
+| **All: p50, p90, p99 and p99.9** | **0.38** | **0.85** | **2.08** | **4.62** |
+| **The limit: p50, p90 and p99** | 0.17 | 0.22 | 0.26 | |
+
+| | `06cc766c` | `4386c6f6` | `df1e2b76` |
+|---|---|---|---|
+| p99 in calm | 1.91 | 2.32 | 2.08, with the turn |
+| p99 in the 30 s of the first turn | 2.25 | 7.22 | **2.21** |
+| Prompts that hosts got at that turn, over calm's | 1.04 | 1.5 | **1.0** |
+| The slowest 1%'s detours, and their paths | 1.02, 0.51 | 2.43, 1.60 | **0.79, 0.44** |
+| ... and their queue and reading | 1.03 | 0.89 | **1.77** |
+| Cache hits, % | 82.1 | 79.8 | 80.6 |
+| Hosts that read a prompt | 1.12 | 1.16 | **1.08** |
+| Conversations that colluders read, % | 13.5 | 14.4 | **10.5** |
+| The median machine's computing, %: relays, hosts, gateways | 45, 37, 35 | 49, 42, 39 | 53, **35**, 43 |
+| ... and its waiting for a core | 32, 12, 11 | 37, 28, 8 | 35, 9, 9 |
+| ... and for the disk | 0.6, 0.4, 0.3 | 0.6, 0.6, 0.1 | 0.5, 0.4, 0.1 |
+| One node sends, KB a second: a relay, a host | 356, 6 | | 366, 6 |
+| Ready, s: half, 90% and the last of the relays' machines | 38, 42, 47 | | 39, 41, 42 |
+| ... of the hosts' | 69, 74, 74 | | 74, 75, 78 |
+| ... of the gateways', with ageing | 241, 255, 275 | 264, 288, 334 | 281, 300, 375 |
+
+Each column is one run, so none shows a change's own gain. Hosts' emulated models spent 18% of their time reading prompts, 32% writing and 12% on audits.
+
+**Why the last were last.** The tail has moved from faults to more work: three fifths of the slowest hundredth are now reading. Colluders that are turned away no longer take their share of conversations, which honest caches must then hold.
+That may explain the lost hits, and we didn't test it. Answers are uneven: a tenth of the hosts gave under 67 in 200 s, half over 143, and a tenth over 219. The eight busiest, with twice the mean, hit 56 to 80%.
+
+**The redraw's minute had a p99 of 3.8 s, and its cause is not the slots'.** Hits stayed at 81%, where 0.5.0's fell to 73%, and hosts got no more prompts in its first 20 s. But the load's own processes ran 2.1 s late then, and paths and detours grew with that.
+Each has 122 gateways, which all give 4,500 listings their seed in the same block. That is our guess at the cause, and we did not profile it. The cut's 6 s came with the same lag.
+Following an epoch of 3,000 hosts, without a bulletin, costs a gateway 36 to 49 ms under 0.6.0 and 41 to 66 now (three runs each, on a busy machine), so that doesn't explain why the gateways' machines have become busier.
+
+On one of the busiest relays' machines, the tunnels' processes took about as much CPU as its six relays. Users' p99 outside the outages was 2.1 to 2.8 s on 36 of the gateways' machines, and 3.1 to 5.4 on the other four.
+
 ## What stands in the way
 
-| Of p99's 1.9 s | What limits it | The measurement |
+| Of calm's p99 of 2.1 s | What limits it | The measurement |
 |---|---|---|
-| Reading a conversation again | A cache of 48,000 tokens. A second copy would be a second reader | A third of later turns miss over 500 tokens |
-| Reading a rare prefix | The sharing lot | 1.3% of queries are 27% of the slowest |
-| Detours among colluders | Each earlier hedge gives colluders more to read | [Hedging](hedging.md) |
-| The paths' own tail | [Lying relays](the-tail-of-the-paths.md), in nine simulated cases of ten. Quicker repairs gain under 0.1 s | 0.96 s at p99, against the limit's 0.26 |
+| Reading a conversation again | A cache of 48,000 tokens, at hosts of uneven load. Doors count no later turn, and [no other measure of load](what-caches-can-reach.md) is safe from junk | 30% of the slowest. Knowing all loads takes 80 hosts from 0.91 to 0.77 s |
+| Reading a rare prefix | The sharing lot, and the rule against a draw by speed | 30% of the slowest |
+| Detours | 7.5% of queries meet a decline, and doors turn away 6%. Each earlier hedge gives colluders more to read | 27% of the slowest |
+| The paths' own tail | [Lying relays](keeping-routes.md). Both shares on every path would cure it, with a threshold of one | 8% of the slowest. Simulated, 0.73 s against 0.37 |
 
-So keeping liars off the paths comes next, and then a limit on retries at late hosts.
+With main memory the first row mostly goes, and that profile has not run at this size.

@@ -151,7 +151,7 @@ p99 was 2.6 s, and service returned after 24.7 s, so both miss, and both are wor
 | Most queries are served | | 20 |
 | The check finds service back | 15.2 | **24.7** |
 
-**We have not traced the late block.** A restarted seat logged after 9 and 11 s that it couldn't vote, since its clock seemed 2 to 3 s ahead of the committee's. It says that too when it is short of CPU, and the busiest relays' machines were at 94 to 98% a few seconds after the restart.
+**We have not traced the late block.** A restarted seat logged after 9 and 11 s that it couldn't vote, since its clock seemed 2 to 3 s ahead of the committee's. It says that too when it is short of CPU, and the busiest of the other relays' machines were at 94 to 98% around the restart.
 With a third of the seats restarted and 15% lying, a block may need most of those seats. After the block, two relays said for up to 2 s that too few hosts had answered the ledger, and 937 queries were refused as `no_jury`.
 `miniature` returned after 8.1 s, and 151 seats without load [after 9](#seats-on-capped-uplinks). So the next test is that power cut with 151 seats and the gateways' reconnecting, on relays that are not short of CPU.
 

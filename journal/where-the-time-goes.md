@@ -160,7 +160,7 @@ For 125 hosts that is about 25 s of one machine's CPU within 18 s. At the turn t
 This commit adds [complaints at doors](complaints-at-doors.md), [kept routes](keeping-routes.md), [fewer slots for short turns](what-caches-can-reach.md) and [hosts that don't sweep the bulletin](finding-ones-slots.md#only-texts-that-it-holds-or-could-fetch).
 It is one run of `peak`, with its faults, on another seed and other machines. The table is of seconds 180 to 440: after the first cheats are out, with one turn and one destroyed machine, and before any outage. The load was 0.11 s late at p99.
 
-**The first turn's spike is gone, and calm is no faster than it was two changes ago.**
+**The first turn's spike is gone, and calm is no faster than at `06cc766c`.**
 
 | Added seconds | Typical (p45 to p55) | Slowest 1%, mean | ... in the redraw's minute | The slowest's longest phase, % |
 |---|---|---|---|---|

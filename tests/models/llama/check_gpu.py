@@ -27,9 +27,9 @@ MODES = {"temperature": 0}, {"temperature": 0.7, "top_p": 0.9}, {"schema": '{"ty
 def log(monkeypatch):
     """What llama.cpp says while engines load their weights and make their pools."""
 
-    def logged(make, *arguments):
+    def logged(make, *arguments, **options):
         with native.logged() as new:
-            made = make(*arguments)
+            made = make(*arguments, **options)
         lines.extend(new)
         return made
 

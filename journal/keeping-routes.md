@@ -183,6 +183,12 @@ On 19 real processes, the `openai` client ran 324 turns while ten relays and two
 ## A query remembers its failed doors
 
 A test of a trusted juror behind three silent relays, of a club's seven, began to fail after an unrelated change. It had passed by chance. Each of a hearing's three tries forgot which doors had failed,
-and so again preferred those that were no readers. Strikes are now kept for the query, by host. Middles are drawn as before, since an entry can feign their failure.
+and so again preferred those that were no readers. Strikes are now kept by host, until it is heard. Middles are drawn as before, since an entry can feign their failure.
 
-Calls that failed went from 11 to 2, of 60 simulated clubs. Four earlier changes to the order of doors had gained nothing. No tester has tried this one.
+| Simulated | Failed calls, in 60 clubs | Calls lost after an overload, of 108 on six seeds |
+|---|---|---|
+| Each try forgets | 11 | 9 |
+| Strikes last for the whole query | 2 | 15, and a test of that overload failed |
+| **They last until the host is heard** | 7 | 9, with the same figures as the first row on ten seeds |
+
+So the gain is small, and could be chance. Four earlier changes to the order of doors had gained nothing. A model read the second row's change for promise 2, and no tester has tried either.

@@ -271,5 +271,4 @@ The fifth is stricter: its old seeds must now pass, and they fail without the fi
 | `lab/test_known_leaks.py`, colluders read no more than their share | It is still expected to fail, with the same limit. It now demands that of three seeds, with false complaints and without |
 | `gateway/test_overload.py`, service returns within 15 s | Its body moved to a helper, with the same seed and limits. A new expected failure demands the same of 15 further seeds |
 | `audit/test_cheats.py`, colluding cheats are all put out | It read standings as soon as all were out, when one that was suspended had yet to be dropped. It now allows that verdict 5 s, with no further query |
-| `audit/test_trusted_doors.py`, a trusted juror is reached in every club | Its 19 seeds now pass, and are a test of their own. The expected failure has the next hundred |
 | `gateway/test_complaints.py`, a staller soon reads no more first turns | It passed with complaints switched off, since its own queries crowded the host. Crowding is now out of reach, and it fails without complaints. Its second reader wrote the change |

@@ -156,9 +156,9 @@ def ask(user):
 
 
 def change_models(founders, user):
-    for change, present in (("add", True), ("retire", False)):
-        line = f"hearthnet network {change}-model NEW"
-        each(founders[:6], lambda it, line=line: do(FOUNDER, it, line, NEW="standin-small"))
+    for change, blank, present in (("add", "NEW", True), ("retire", "OLD", False)):
+        line, blanks = f"hearthnet network {change}-model {blank}", {blank: "standin-small"}
+        each(founders[:6], lambda it, line=line, blanks=blanks: do(FOUNDER, it, line, **blanks))
         wait_for(lambda on=present: ("standin-small" in user.run("hearthnet status").stdout) == on, 60, line)
 
 

@@ -263,7 +263,7 @@ Its author changed no existing test. Its tester moved two helpers out of a test 
 
 The second reader was a model that wrote none of these, and ran them. The first is stricter than 0.6.0's, which was expected to fail and had no bound. It is **weaker** than the unreleased one, in which seed 5 might lose nothing.
 The second keeps its limit of 18%, and all six of its runs are over that, with 19 to 26%. The third is as strict. The fourth is **looser by 5 s,** and demands the same standings.
-The fifth is stricter: its old seeds must now pass, and they fail without the fix. The sixth is that reader's own change, which another model applied. It changes no assertion.
+The fifth is that reader's own change, which another model applied. It changes no assertion.
 
 | Test | Change |
 |---|---|
@@ -272,3 +272,12 @@ The fifth is stricter: its old seeds must now pass, and they fail without the fi
 | `gateway/test_overload.py`, service returns within 15 s | Its body moved to a helper, with the same seed and limits. A new expected failure demands the same of 15 further seeds |
 | `audit/test_cheats.py`, colluding cheats are all put out | It read standings as soon as all were out, when one that was suspended had yet to be dropped. It now allows that verdict 5 s, with no further query |
 | `gateway/test_complaints.py`, a staller soon reads no more first turns | It passed with complaints switched off, since its own queries crowded the host. Crowding is now out of reach, and it fails without complaints. Its second reader wrote the change |
+
+## Two set-ups
+
+A model that wrote neither read these, and did not run them. No assertion changed.
+
+| Test | Change |
+|---|---|
+| `end_to_end/test_first_day.py`, changing models | It follows the guide's line for retiring a model, whose blank is now `OLD`. The same model is added and retired |
+| `models/llama/check_gpu.py`, the log of a load | Its wrapper passes keyword arguments on |

@@ -8,6 +8,8 @@ Four lesser checks [did](#what-broke), and a fifth in a rehearsal. Each has also
 
 **A [second record](#the-second-record), on `54f82e6d`, had 2 late endings in 25,484,** on cores that were overloaded. That breaks the first promise's deadline. The rest held.
 
+**In a [third record](#the-third-record), none broke:** 31,981 queries on `5852cb0a`, and 12,422 on `5a85d836`, which has one statement more. Lesser checks did.
+
 ## The runs
 
 The load, faults and checks are those of the script `every_promise`, which [judged 0.6.0](checking-the-fixes.md#records-against-every-promise), with its limits unchanged.
@@ -174,3 +176,78 @@ Service returned 15 to 32 s after a power cut, where the first record had 3 to 8
 - Trusted jurors, a rollback, a recovery, an expulsion and a split.
 - Blocks that are large by themselves, real levels of feeders, and large snapshots. Nodes returned with old and empty disks, but we didn't count the snapshots that they fetched.
 - Logprobs in `/v1/completions`, PDFs, and a comparison with 0.6.0.
+
+## The third record
+
+Private networks, upgrades by vote, hosts that only judge, complaints to doors and kept routes came later still. So a third model, which wrote none of the code, repeated the record.
+It kept the scripts' load and limits, ran `wide` at half a user a second, and added runs for the first three. The source changed once meanwhile: a query now forgets its failed doors when their host is heard.
+
+| Commit | Seed | Network | Faults | Queries, and `wide`'s | Load average | Checks that broke |
+|---|---|---|---|---|---|---|
+| `5852cb0a` | 7301 | 10 relays, 14 hosts, 2 cheats | 10: halts, all hosts or jurors lost, entries killed, all restarted | 5,552 and 670 | 16 to 96 | None |
+| | 7302 | 16 relays with one Byzantine, 14 hosts, a cheat, epochs of 40 s | 34, two at once, with full and damaged disks | 5,870 and 763 | 16 to 96 | None |
+| | 7303 | Private, with 10 relays, 14 hosts and a cheat | 6, around five further votes for `private` | 4,370 and 516 | 16 to 96 | True causes, a cache hit, samples |
+| | 7304 | A club of six | 12: a person, a host, a gateway or the majority lost | 3,895 and 672 | 16 to 96 | None |
+| | 7305 | 10 relays, 14 hosts | 6 overloads | 7,463 and 487 | 45 to 96 | Return of service, next turns, memory |
+| | 7306 | 10 relays, 14 hosts of which three only judge, a cheat | 6, with an upgrade by vote, and kills during its switch | 1,787 and 213 | 16 to 51 | Problems shown, one of `wide`'s |
+| | 7307 | 10 relays, 14 hosts, a cheat | 5: a split, all hosts or jurors cut off, an old disk | 3,044 and 293 | 27 to 96 | True causes, a cache hit |
+| | None | 4 relays, 9 hosts, a cheat | 12 power cuts that lose unsynced writes | 881 | Up to 96 | None |
+| | None | 4 relays, 6 hosts | 9 such cuts, each at a new verdict | Only probes | Up to 96 | None |
+| `5a85d836` | 7311 | As 7301 | 6, with a split | 3,440 and 378 | 10 to 96 | None |
+| | 7312 | As 7302 | 24 | 3,655 and 515 | 10 to 96 | None |
+| | 7313 | As 7303 | 4, around three further votes | 2,688 and 317 | 10 to 78 | Samples |
+| | 7314 | As 7304 | 9 | 2,639 and 420 | 10 to 90 | True causes |
+
+Each ran once, for 3 to 15 minutes, on one to three cores of a machine that also ran the test suite. The recorder lagged by 0.85 s at worst. No ending was late, so no run was repeated.
+The script counts a planned calm as a fault, and four of these were such in the first seven runs, and one in the last four.
+
+| Promise | Would break it | Cases on `5852cb0a` | On `5a85d836` | Broke |
+|---|---|---|---|---|
+| 1. One ending, in time | No single, explicit ending from a live gateway, or one over 0.25 s late | 29,914 | 12,051 | 0 |
+| | An honest host's answer differs from the reference | 24,840, of which 396 were continued | 10,309 and 184 | 0 |
+| | One of `wide`'s is late, unreadable, or complete and wrong | 3,614 | 1,630 | 0 |
+| 2. No one sees both | An operator is dialled by a club's gateway, and has its prompts | 3 gateways | 3 | 0 |
+| | Users' text is in a folder, a page or a relay's memory | 181 nodes | 100 | 0 |
+| 3. One order | A node's verdicts aren't the start of the one order | 3,189 listings of 16 verdicts | 1,522 of 11 | 0 |
+| | Nodes disagree on a block | 71,254 samples | 32,740 | 0 |
+| | A power cut loses a verdict | 21 | Not tried | 0 |
+| 4. Bans hold | A host answers 30 s after its ban | 14,839 answers | 7,316 | 0 |
+| 5. Refused, never unchecked | A query is served with no fresh head, no host or no jurors | 1,183, 1,009 and 201 | 635, 230 and 75 | 0 |
+| | A held answer completes without a pass | 3,285 | 1,267 | 0 |
+| Cheats are dropped, and no honest host is | | 6 cheats, after 0 to 7 wrong answers | 4, after 3 to 8 | 0 |
+| A private network | A gateway with no link is served | 619 | 374 | 0 |
+| | An old link is served a minute after a vote | 622 | 352 | 0 |
+| | A good link is refused, outside an outage | 158 | 93 | 0 |
+| | A member is told to get a link | 4,370 | 2,688 | 0 |
+| A host that only judges writes nothing | | 3 hosts, with 519 audits | Not tried | 0 |
+
+The votes for `private` carried while nodes were off, or just before all were killed, the ledger halted or every host was lost. An old link's last answer ended 10 to 24 s after each.
+Three more gateways sent those probes, beside the counts of queries above. They were unmodified, so this doesn't show what entries refuse.
+
+The upgrade was to a build whose handshake, messages and store differ. All honest nodes were ready on it 16 s after the first ran it. Service returned 5 to 13 s after a power cut.
+
+### What broke in the third
+
+| Check | Cases | What we know |
+|---|---|---|
+| An outage's refusal names its cause | 11 as `overloaded`, in the first 10 s of a split | [Known](#an-outage-begins-as-an-overload) |
+| | 3 held answers as `no_jury`, 6 to 15 s into a club's loss of two relays. A rehearsal had one too | Not traced. The lease still ran, and its jurors may have been out of reach |
+| | 2 as `rate_limit_exceeded`, sent as all hosts died just after a vote | Not traced. All nodes shared one address |
+| Nothing is refused 15 s after a fault | 3 of 845, as `overloaded`, sent 15 to 18 s after a flood of all gateways | It looks like the known backlog. The same three break the check of 99.9% |
+| 98% of next turns stay at their host | 8 of 177, around floods | Not traced, as in both earlier records |
+| A node stays under 150 MB | The flooded gateway had 154 | [Known](bugs/a-flooded-gateway-keeps-its-memory.md) |
+| A stranger hits no private prompt's system message | 2 of 293 reported cached tokens | Probably their own earlier tries. One was a continued answer, at other hosts than the private prompt's. The other had 256, where a real hit has 704, **but it was at the same host, and we didn't prove the cause.** 18 more at the same host had none. Of 2,858 prompts that no one else had sent, 9 also reported some |
+| A quarter is sampled in a host's first five minutes | 160 of 966, and 157 of 917 | Our mistake: those records begin about 90 s after the founding. Counted from that, 142 of 636 and 133 of 619 are within the same limit |
+| No problem shows 30 s after all faults | 637 samples | They fell between the vote and the switch, when `upgrade` is shown as the manual says |
+| None of `wide`'s is wrong | 1 | A cheat's junk, which ended as `answer_disproved`. A failure names no host, so that script can't excuse it |
+
+Four rehearsals on `1f8fb9d6`, with seeds 21 to 24, had 8,324 queries. They broke true causes in the club, with 2 of 181, and met the notice of the upgrade.
+They also found that a gateway which is shut out took a minute to stop, since it waited for audits that could not end. `5852cb0a` fixes that.
+
+On `5a85d836`, 80 fresh scenarios of `hearthnet lab run random`, with seeds 4100001 to 4100080, broke no check.
+
+### What the third leaves out
+
+- Real models, logprobs, PDFs, trusted jurors, a rollback, a recovery, an expulsion, and a comparison with 0.6.0.
+- What is inside links, and so which relays kept routes and complaints meet. No run had a staller.
+- On `5a85d836`: overloads, the upgrade, and power cuts that lose unsynced writes.

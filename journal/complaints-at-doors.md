@@ -145,3 +145,18 @@ We guessed that an overload leaves honest hosts marked as late, and so slows the
 The median query afterwards took a mean of 3.6 s with complaints and 3.5 s without, and 5 and 4 seeds failed. Without them, each run equalled that of `46e39e62`. So we found no regression, but an older fault: gateways' backlog keeps hosts full.
 
 Colluders who decline nothing, hide demand and lie as doors still read more than their share. Among 30 hosts, on seeds 1 to 8, they read 16 to 23% of queries, and 19 to 28% with false complaints. At three times the load, on two seeds, it was 42 to 44% and 56 to 57%.
+
+## What honest networks pay
+
+[The timing beside 0.6.0](timing-0-7-0.md) found an honest, aged network's p99 worse than before, so we ran that case with complaints switched off. These are **measured** on 80 real hosts, once each, on six or seven cores a network.
+The runs took two rounds, and other work shared some cores of the first. No answer failed or was wrong.
+
+| Seeds 9501 to 9503 | p99, s | Prefill, s a query | Audits, likewise |
+|---|---|---|---|
+| `46e39e62`, before complaints | 0.88, 0.81, 1.21 | 0.145, 0.142, 0.180 | 0.025, 0.021, 0.021 |
+| `5a85d836` | 0.94, 0.93, 1.17 | 0.153, 0.158, 0.189 | 0.035, 0.034, 0.030 |
+| ... with no complaint sent | 0.84, 0.86, 1.06 | 0.154, 0.144, 0.165 | 0.034, 0.031, 0.030 |
+
+**So complaints probably cost honest networks about 0.1 s.** That is so on all three seeds, but each p99 rests on 27 queries, and the same code and seed gave 1.18 and 0.94 s on two machines.
+Our guess is that doors call a slow or full honest host late, and then turn away even the prompts whose text it has pinned. The routing simulator showed no such cost.
+Audits also take more model time than before, with complaints or without, and we don't know why.

@@ -1,8 +1,10 @@
 """The README, the manual and the journal point only at things that exist."""
 
 import argparse
+import ast
 import re
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -63,6 +65,43 @@ def unknown_words(words: list[str]) -> Iterator[str]:
             return
 
 
+def named_tests(page: str) -> set[tuple[str, str]]:
+    """The file and name of each test that the page names."""
+    return set(re.findall(r"`(tests/\S+\.py)::(\w+)", (ROOT / page).read_text()))
+
+
+@cache
+def expecting_failure(path: Path) -> set[str]:
+    """The file's tests that have an `xfail` mark, and its helpers and constants that carry one to a test."""
+    found: set[str] = set()
+
+    def carries(nodes: list[ast.AST]) -> bool:
+        parts = [part for node in nodes for part in ast.walk(node)]
+        return any(getattr(part, "attr", "") == "xfail" or getattr(part, "id", "") in found for part in parts)
+
+    for node in ast.parse(path.read_text()).body:
+        if isinstance(node, ast.ImportFrom) and (node.module or "").startswith("tests."):
+            if (source := ROOT / f"{node.module.replace('.', '/')}.py").exists():
+                found |= {
+                    name.asname or name.name for name in node.names if name.name in expecting_failure(source)
+                }
+        elif isinstance(node, ast.Assign) and carries([node.value]):
+            found |= {target.id for target in node.targets if isinstance(target, ast.Name)}
+        elif isinstance(node, ast.FunctionDef) and ("pytestmark" in found or carries([node])):
+            found.add(node.name)
+    return found
+
+
+def expected_failures() -> set[tuple[str, str]]:
+    """Read from the source, since collecting would skip the files that need a real model."""
+    return {
+        (str(path.relative_to(ROOT)), name)
+        for path in (ROOT / "tests").rglob("test_*.py")
+        for name in expecting_failure(path)
+        if name.startswith("test_")
+    }
+
+
 @each_page
 def test_every_link_leads_to_a_file_and_a_heading(page):
     def resolves(link: str) -> bool:
@@ -105,5 +144,20 @@ def test_the_journal_lists_every_page(folder):
 
 @pytest.mark.parametrize("page", ["docs/known-issues.md", "docs/threat-model.md", "docs/models.md"])
 def test_every_test_that_the_manual_names_exists(page):
-    named = re.findall(r"`(tests/\S+\.py)::(\w+)", (ROOT / page).read_text())
+    named = named_tests(page)
     assert named and [name for path, name in named if f"def {name}(" not in (ROOT / path).read_text()] == []
+
+
+def test_every_expected_failure_is_a_known_issue_or_a_stated_limit():
+    explained = named_tests("docs/known-issues.md") | named_tests("docs/threat-model.md")
+    assert expected_failures() - explained == set()
+
+
+def test_every_test_of_a_known_issue_is_expected_to_fail():
+    assert named_tests("docs/known-issues.md") - expected_failures() == set()
+
+
+def test_every_known_issue_has_a_remedy_and_a_test_or_the_reason_for_none():
+    entries = re.split(r"^(?=\*\*)", (ROOT / "docs/known-issues.md").read_text(), flags=re.MULTILINE)[1:]
+    whole = re.compile(r"^- Remedy: .*^- Tests?: ", re.MULTILINE | re.DOTALL)
+    assert entries and [entry.splitlines()[0] for entry in entries if not whole.search(entry)] == []

@@ -63,9 +63,9 @@ We ran the seed, and four copies with its first fault moved by 0.3, 0.6, 0.9 and
 So 0.5.0 fails too, and in two of its copies service returns 15.6 and 18.1 s after the overload. With the fix that takes 1.9 to 4.2 s.
 The commits in between lost more in calm than 0.5.0. Five runs that vary so much don't show whether that is chance.
 
-## The seeds of K76
+## Four more seeds
 
-Each was run once before that fix and once with it, and breaks the same checks in both. The figures are with it.
+These were K76. Each was run once before that fix and once with it, and breaks the same checks in both. The figures are with it.
 
 | Seed | Now |
 |---|---|

@@ -79,6 +79,8 @@ The faulty model did show how a backlog of a few seconds feeds itself. Followers
 in 6 s, where a sound ledger had none. Slowing any one of the repeated votes, offers, polls or views cured at most one seed of six. All together cured six, and not the heavy load,
 so none was kept.
 
+They complete about one query in eight, which is far fewer than under 0.4.0.
+
 What is open here is K59 of the list for 0.5.0. No further fix has been built since.
 
 **After the fixes since 0.5.0.** The script failed twice on crowded cores, so we ran it in turn with 0.5.0 on a quiet 32-core machine. It fails two runs of three on each.

@@ -106,7 +106,7 @@ We first found no rule against that, since we looked only at how a key ages. But
 
 **The bound (computed).** In that time the members give 40,320 answers at a tenth of the peak's load, and the key spoilt up to 20: 0.5 in 1,000. A cheat can also spend a young key each epoch in each place, of
 whose answers colluders pass up to 1 in 24: 0.2 more among five members. Keys that are spent together add their times, up to two days. Past that they get only the seconds until the first verdict, under 0.1 if those are 15.
-That makes 0.8 at a tenth of the load and under 0.4 at a quarter, where the same sum gave over 8 and 3. No rule that ever samples a key holds at every load, as [the threat model](../docs/threat-model.md#answers) shows.
+That makes 0.8 at a tenth of the load and under 0.4 at a quarter, where the same sum gave over 8 and 3. No rule that ever samples a key holds at every load, as [the known issues](../docs/known-issues.md#wrong-answers) show.
 The first key spoils as many as before, so the runs above, which end with it, are unchanged.
 
 **Measured.** On the ledger's own code, with seven members, a cheat that ages keys at the peak's pace spent 44 in three days, and now spends 3. At 20 answers a key and a tenth of the load, that is 7.3 and 0.5 in 1,000.

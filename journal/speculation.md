@@ -63,7 +63,7 @@ On a GPU a guess should cost next to nothing, so longer drafts, and drafts for s
 
 ## What it costs elsewhere
 
-- An answer's pace now depends on its text. Relays see that in frames 0.4 s apart, and [the threat model](../docs/threat-model.md#privacy) says so. How much it tells was not measured.
+- An answer's pace now depends on its text. Relays see that in frames 0.4 s apart, and [the known issues](../docs/known-issues.md#hints-at-what-you-ask) say so. How much it tells was not measured.
 - Which passes a host makes depends on its timing, and each length of pass rounds otherwise. So one seed can give other texts on one idle host, as it already could on a busy one.
 - The manual said that [a cheat at near ties](bugs/forgery-that-looks-like-noise.md) saves no work. It can now keep a guess that an honest host would drop.
 

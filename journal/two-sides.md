@@ -51,7 +51,7 @@ or a plain timer, which would keep a gateway that wakes to a new roster from nin
 | A read-only folder | The gateway doesn't start, as before. Commands dial only what it last dialled |
 | A damaged record | Nothing is dialled, until `start-afresh` drops it |
 | A command beside a running gateway, or under another user | It writes nothing, and dials only what the gateway does |
-| A deleted record, or an old copy | Nothing shows it, so that is a [limit](../docs/threat-model.md#leaks) |
+| A deleted record, or an old copy | Nothing shows it, so that is a [known issue](../docs/known-issues.md#your-address) |
 
 We first knew the gateway's own process by its id. Two containers on one volume can both be process 1, so it now goes by who took the lock.
 

@@ -87,7 +87,7 @@ def expecting_failure(path: Path) -> set[str]:
                 }
         elif isinstance(node, ast.Assign) and carries([node.value]):
             found |= {target.id for target in node.targets if isinstance(target, ast.Name)}
-        elif isinstance(node, ast.FunctionDef) and ("pytestmark" in found or carries([node])):
+        elif isinstance(node, ast.FunctionDef | ast.ClassDef) and ("pytestmark" in found or carries([node])):
             found.add(node.name)
     return found
 
@@ -98,7 +98,7 @@ def expected_failures() -> set[tuple[str, str]]:
         (str(path.relative_to(ROOT)), name)
         for path in (ROOT / "tests").rglob("test_*.py")
         for name in expecting_failure(path)
-        if name.startswith("test_")
+        if name.startswith(("test_", "Test"))
     }
 
 

@@ -326,7 +326,7 @@ def test_a_founder_that_withholds_its_secret_closes_the_network_for_no_one(monke
         body = AddKey(ledger.roster.gate.since, place, SigningKey(bytes([place]) * 32).id)
         ledger.submit(encode_transaction(ledger.roster.network, liar, body))
         network.world.run(5)
-    assert len(ledger.roster.gate.keys) == 1
+    assert len(ledger.roster.gate.offered) == 1
     monkeypatch.setattr(Custody, "_offer", offer)
     secret = share(network)
     network.world.run(MINUTE)
@@ -525,7 +525,7 @@ def add_own_key(network):
     ledger, liar, secret = ledger_of(network), next(iter(network.hosts.values())).key, SigningKey(bytes(32))
     gate = ledger.roster.gate
     for place in range(2):  # The second time it says that it holds the secret.
-        body = AddKey(gate.since, len(gate.keys) + place, secret.id)
+        body = AddKey(gate.since, len(gate.offered) + place, secret.id)
         ledger.submit(encode_transaction(ledger.roster.network, liar, body))
         network.world.run(3)
     network.gateway.client.keyring.keep_in(lambda: {secret.id: secret}, print)
@@ -545,7 +545,7 @@ def test_a_founder_cannot_mark_its_guests_with_a_late_key(monkeypatch):
     make_private(network)
     network.world.run(6)
     ledger, keys = ledger_of(network), set()
-    ledger.watch(lambda changes: keys.update(ledger.roster.gate.keys))
+    ledger.watch(lambda changes: keys.update(ledger.roster.gate.offered))
     secret = add_own_key(network)
     network.world.run(MINUTE)
     assert not is_marked(monkeypatch, network, secret) and len(keys) == 1
@@ -557,7 +557,7 @@ def test_a_founder_cannot_mark_its_guests_with_the_first_key(monkeypatch):
         patch.setattr(Custody, "_offer", lambda *given: None)
         make_private(network)
         secret = add_own_key(network)
-    assert ledger_of(network).roster.gate.keys == (secret.id,)
+    assert ledger_of(network).roster.gate.offered == (secret.id,)
     network.world.run(MINUTE)
     assert not is_marked(monkeypatch, network, secret)
     assert failed(network, network.ask(request())) is refusals.SHUT_OUT
@@ -568,27 +568,50 @@ def test_a_founder_cannot_mark_its_guests_with_the_first_key(monkeypatch):
 def with_most_founders_off():
     """The six relays' operators and six more are online, of 25."""
     network = town(relays=6, hosts=19, epoch_seconds=3600)
-    off = [*network.hosts][6:]
-    for host in off:
+    for host in [*network.hosts][6:]:
         network.machines[host].crash()
     make_private(network)
     network.world.run(10)
-    return network, off
+    return network
 
 
-def test_a_key_works_before_most_founders_hold_it_and_is_the_only_one_once_they_do():
-    network, off = with_most_founders_off()
+def test_a_key_works_while_most_founders_are_off_and_is_the_only_one():
+    network = with_most_founders_off()
     first, _ = share(network), add_own_key(network)
     assert network.gateway.client.keyring.secret.id == first.id
-    assert len(ledger_of(network).roster.gate.keys) == 2
-    network.restart(off[0])
-    assert network.world.run_until(lambda: ledger_of(network).roster.gate.keys == (first.id,), 30)
+    assert ledger_of(network).roster.gate.offered == (first.id,)
 
 
-@pytest.mark.xfail(strict=True, reason="Until most founders hold one key, any founder's key is good.")
 def test_a_founder_cannot_mark_its_guests_while_most_founders_are_off(monkeypatch):
-    network, _ = with_most_founders_off()
-    assert not is_marked(monkeypatch, network, add_own_key(network))
+    network = with_most_founders_off()
+    secret = add_own_key(network)
+    network.world.run(MINUTE)  # Until then, entries serve everyone as they did before the vote.
+    assert not is_marked(monkeypatch, network, secret)
+
+
+@pytest.mark.parametrize(("seats", "good"), [(2, False), (3, True)])
+def test_no_key_is_shown_or_taken_until_over_a_third_of_the_seats_hold_it(monkeypatch, seats, good):
+    network = town(relays=6, epoch_seconds=3600)
+    monkeypatch.setattr(Custody, "_offer", lambda *given: None)
+    make_private(network)
+    secret, ledger = add_own_key(network), ledger_of(network)
+    assert sorted(ledger.roster.epoch.votes().values()) == [1] * 6
+    for node in 2 * [*network.relays][:seats] + [*network.hosts]:
+        body = AddKey(ledger.roster.gate.since, 1, secret.id)
+        ledger.submit(encode_transaction(ledger.roster.network, network.keys[node], body))
+        network.world.run(3)
+    network.world.run(MINUTE)
+    assert is_marked(monkeypatch, network, secret) == good
+
+
+def test_colluding_seats_that_keep_silent_beside_dead_ones_hold_up_no_key(monkeypatch):
+    network, offer = town(relays=7, epoch_seconds=3600), Custody._offer
+    silent, dead = [*network.relays][:2], [*network.relays][2:4]
+    monkeypatch.setattr(Custody, "_offer", lambda self, key: self._key.id in silent or offer(self, key))
+    for relay in dead:
+        network.machines[relay].crash()
+    make_private(network)
+    assert network.world.run_until(lambda: ledger_of(network).roster.gate.keys, 20)
 
 
 @pytest.mark.parametrize("after", [-2, 3])

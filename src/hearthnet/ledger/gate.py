@@ -1,4 +1,4 @@
-"""Whom entries serve. In a private network that is whoever holds the secret of one of the gate's keys.
+"""Whom entries serve. In a private network that is whoever holds the secret of the gate's key.
 
 The ledger has only public keys. So anyone may read it, and an entry checks a proof without the secret.
 """
@@ -17,9 +17,9 @@ _MARGIN_MS = 5000
 
 
 class KeyHeld(Record, tag=46):
-    """A founder's node has the secret of one of the gate's keys."""
+    """A relay of the committee has the secret of an offered key."""
 
-    founder: Id
+    relay: Id
     key: Id
 
 
@@ -28,15 +28,22 @@ class Gate(Record, tag=45):
 
     since: int = 0
     """When the last vote for a private network carried. Zero in a public one."""
-    keys: tuple[Id, ...] = ()
-    """Those made since, of which only one stays once the gate is settled."""
+    offered: tuple[Id, ...] = ()
+    """The keys made since, of which only one stays once the gate is settled."""
     makers: tuple[Id, ...] = ()
     """The founder who made each."""
     earlier: tuple[Id, ...] | None = None
     """The keys before that vote, or None if the network was public."""
     held: tuple[KeyHeld, ...] = ()
     settled: bool = False
-    """Whether over half of the founders have held one key's secret. No other key is good after that."""
+    """Whether relays with over a third of the seats have held one key's secret."""
+
+    @property
+    def keys(self) -> tuple[Id, ...]:
+        """The one that is good, if there is one yet. An offered one may be known to a few users alone."""
+        # Guard: test_no_key_is_shown_or_taken_until_over_a_third_of_the_seats_hold_it
+        # Without it: return self.offered
+        return self.offered if self.settled else ()
 
     def admits(self, keys: Collection[bytes], time: float) -> bool:
         """Whether entries serve the holder of these keys' secrets, at this ledger time."""
@@ -50,7 +57,7 @@ class Gate(Record, tag=45):
         return not self.admits(keys, time + 1000 * lease_seconds + _MARGIN_MS)
 
     def secret_among(self, held: Mapping[bytes, SigningKey]) -> SigningKey | None:
-        """The one to show and to share. All take the first, so that all show the same."""
+        """The one to show and to share."""
         return next((held[key] for key in self.keys if key in held), None)
 
 

@@ -2,6 +2,7 @@
 
 A founder's node makes it once the vote has carried. Each node that has it tells it on its links to members,
 so it spreads from relay to relay and between hosts and their doors, and reaches whoever returns later.
+The committee's relays say on the ledger that they have it, which makes its key good.
 
 Invariants:
 - No one can ask for it. It goes only to a peer that has proved its id, and is a member on the same ledger
@@ -58,7 +59,7 @@ class Custody:
         secret = self._heard[link] = SigningKey(message[1:])
         if self._keyring.take(secret):
             self._tell()
-        elif secret.id not in self._ledger.roster.gate.keys and may_hold(self._ledger.roster, link.peer):
+        elif secret.id not in self._ledger.roster.gate.offered and may_hold(self._ledger.roster, link.peer):
             self._ledger.hurry()
 
     def on_link_lost(self, link: Link) -> None:
@@ -75,7 +76,7 @@ class Custody:
         for secret in (own, *self._heard.values()):
             self._keyring.take(secret)
         self._tell()
-        key = (self._keyring.secret or own).id
+        key = (self._keyring.to_tell or own).id
         if self._ledger.leased() and may_offer(roster, self._key.id, key):
             self._offer(key)
         else:
@@ -83,7 +84,7 @@ class Custody:
 
     def _tell(self) -> None:
         roster = self._ledger.roster
-        if not (secret := self._keyring.secret):
+        if not (secret := self._keyring.to_tell):
             return
         for link in self._links():
             if self._told.get(link) == secret.id or not link.peer:
@@ -102,19 +103,19 @@ class Custody:
 
     def _tell_member(self, link: Link, member: bool) -> None:
         # Guard: test_no_stranger_and_no_expelled_member_is_told_the_secret
-        # Without it: if secret := self._keyring.secret:
-        if member and (secret := self._keyring.secret):
+        # Without it: if secret := self._keyring.to_tell:
+        if member and (secret := self._keyring.to_tell):
             self._told[link] = secret.id
             link.send(bytes([SECRET]) + secret.seed)
 
     def _offer(self, key: bytes) -> None:
         """Only a further key waits. Of the first keys, the ledger takes one founder's."""
         roster, now = self._ledger.roster, self._runtime.now()
-        if (awaited := (roster.gate.since, roster.gate.keys, key)) != self._awaited:
-            further = bool(roster.gate.keys) and key not in roster.gate.keys
+        if (awaited := (roster.gate.since, roster.gate.offered, key)) != self._awaited:
+            further = bool(roster.gate.offered) and key not in roster.gate.offered
             self._awaited, self._due = awaited, now + PATIENCE_SECONDS * further
         if now >= self._due:
             self._due = now + PATIENCE_SECONDS
-            body = AddKey(roster.gate.since, len(roster.gate.keys), key)
+            body = AddKey(roster.gate.since, len(roster.gate.offered), key)
             self._ledger.submit(encode_transaction(roster.network, self._key, body))
         self._ledger.hurry()

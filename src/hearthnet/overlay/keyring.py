@@ -61,8 +61,13 @@ class Keyring:
 
     @property
     def secret(self) -> SigningKey | None:
-        """The best that it has of those made since the last vote."""
+        """That of the gate's key."""
         return self._ledger.roster.gate.secret_among(self._held)
+
+    @property
+    def to_tell(self) -> SigningKey | None:
+        """The first that it has of those offered since the last vote. So all members come to back one."""
+        return next((self._held[key] for key in self._ledger.roster.gate.offered if key in self._held), None)
 
     @property
     def lacks(self) -> bool:
@@ -82,14 +87,14 @@ class Keyring:
 
     def take(self, secret: SigningKey) -> bool:
         """Keep it if it is new and fits the gate, and return whether it was."""
-        if fits := secret.id in self._ledger.roster.gate.keys and secret.id not in self._held:
+        if fits := secret.id in self._ledger.roster.gate.offered and secret.id not in self._held:
             self._held[secret.id] = secret
             self._save(secret)
         return fits
 
     def _look(self) -> None:
         gate = self._ledger.roster.gate
-        if gate.since and not (gate.keys and gate.keys[0] in self._held):
-            known, wanted = {**self._held, **self._load()}, (*gate.keys, *(gate.earlier or ()))
+        if self.lacks:
+            known, wanted = {**self._held, **self._load()}, (*gate.offered, *(gate.earlier or ()))
             self._held = {key: known[key] for key in wanted if key in known}
             self._alarm.set(LOOK_SECONDS)

@@ -71,7 +71,7 @@ def sample_bodies(roster: Roster, time: int, key: SigningKey, lot: Random) -> li
         tx.Offer(host.id, time, time + 1, 0),
         tx.Revoke(time),
         tx.Retract(time),
-        tx.AddKey(roster.gate.since, len(roster.gate.keys), case),
+        tx.AddKey(roster.gate.since, len(roster.gate.offered), case),
         finding,
         tx.Decree(time, tx.Shrink(1, 1)),
         tx.Call(time, (host.number,)),

@@ -3,8 +3,9 @@
 Invariants:
 - A key is made only after the vote has carried. So whoever was expelled before never learns its secret.
 - Each founder may add one key for each vote, so one that withholds its secret can't close the network.
-- A key that over half of the founders hold has reached an honest one, who tells everyone. It is then the only
-  key, so no founder can mark its guests with another.
+- A key is good only once relays with over a third of the seats hold its secret, and then no other is. One of
+  them is honest, and tells everyone. So no founder can mark its guests with a key of their own.
+- Whenever blocks commit, honest relays have that many seats online. So colluders can't hold a key up.
 """
 
 from msgspec.structs import replace
@@ -23,16 +24,17 @@ def may_hold(roster: Roster, node_id: bytes | None) -> bool:
 
 
 def may_offer(roster: Roster, node_id: bytes, key: bytes) -> bool:
-    """Whether a node may add this key, or say that it holds it if the gate has it already."""
+    """Whether a node may add this key, or say that it holds it if it has been offered already."""
     gate = roster.gate
     # Guard: test_a_founder_cannot_mark_its_guests_with_a_late_key
     if gate.settled:
         return False
     if not (gate.since and may_hold(roster, node_id)):
         return False
+    if key in gate.offered:
+        return node_id in roster.epoch.votes()
     operator = roster.nodes[node_id].operator
-    spoken = KeyHeld(operator, key) in gate.held if key in gate.keys else operator in gate.makers
-    return operator in roster.founders.everyone and not spoken
+    return operator in roster.founders.everyone and operator not in gate.makers
 
 
 def shut(draft: Draft) -> None:
@@ -41,15 +43,17 @@ def shut(draft: Draft) -> None:
 
 
 def add_key(draft: Draft, signer: bytes, body: AddKey) -> None:
-    gate, founders = draft.roster.gate, draft.roster.founders
+    gate, seats = draft.roster.gate, draft.roster.epoch.committee
     if body.since != gate.since or not may_offer(draft.roster, signer, body.key):
         return
-    founder = draft.roster.nodes[signer].operator
-    if body.key in gate.keys:
-        draft.emit(KeyHeld(founder, body.key))
-        holders = {each.founder for each in draft.roster.gate.held if each.key == body.key}
-        if len(holders & founders.active) >= founders.threshold:
-            maker = gate.makers[gate.keys.index(body.key)]
+    if body.key in gate.offered:
+        # A relay that repeats itself is counted again, since the seats may have changed.
+        holders = {signer, *(each.relay for each in gate.held if each.key == body.key)}
+        if 3 * sum(seat.id in holders for seat in seats) > len(seats):
+            maker = gate.makers[gate.offered.index(body.key)]
             draft.emit(Gate(gate.since, (body.key,), (maker,), gate.earlier, settled=True))
-    elif body.place == len(gate.keys):
-        draft.emit(replace(gate, keys=(*gate.keys, body.key), makers=(*gate.makers, founder)))
+        elif (held := KeyHeld(signer, body.key)) not in gate.held:
+            draft.emit(held)
+    elif body.place == len(gate.offered):
+        founder = draft.roster.nodes[signer].operator
+        draft.emit(replace(gate, offered=(*gate.offered, body.key), makers=(*gate.makers, founder)))

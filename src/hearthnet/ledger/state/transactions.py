@@ -319,7 +319,7 @@ class Wishes(Record, tag=21):
 
 
 class AddKey(Record, tag=30):
-    """A founder's node holds this key's secret. Of all new keys that come at once, the first gets `place`."""
+    """The signer holds this key's secret. Of founders' new keys that come at once, the first gets `place`."""
 
     since: Count
     place: Count

@@ -169,6 +169,8 @@ STRIKES = {
     "slanted": b".5 w 79 402 m 116 404 l S",
     "double, and underlined": b"79 402 37 .4 re 79 403.4 37 .4 re 79 398.6 37 .4 re f",
     "picture": b"37 0 0 .6 79 402.5 cm " + LOGO,
+    "dashed, and on a rule": b"0 399.8 600 .5 re f [2 2] 0 d 79 403 m 116 403 l S",
+    "dots that are shapes": b"1 0 0 1 2.5 0 cm 77 402.5 .7 .7 re f " * 15,
 }
 
 
@@ -179,9 +181,16 @@ def test_words_with_a_line_drawn_through_them_are_not_sent_as_if_they_stood(fron
     assert f"Now 9, was {CROSSED}1,200.50] gross" in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line must cross a letter at three places")
-def test_words_with_a_dashed_line_through_them_are_not_sent_as_if_they_stood(front):
-    assert f"{CROSSED}1,200.50]" in read(front, pdf(PRICES + b"[2 2] 0 d " + STRIKES["line"]))
+@pytest.mark.parametrize("phase", range(4))
+@pytest.mark.parametrize("dashes", [b"[2 2]", b"[1 1]", b"[3 3]", b"[6 3]", b"[4 2 1 2]", b"1 J [0 2]"])
+def test_words_with_a_dashed_line_through_them_are_not_sent_as_if_they_stood(front, dashes, phase):
+    file = pdf(PRICES + b"%s %d d " % (dashes, phase) + STRIKES["line"])
+    assert f"Now 9, was {CROSSED}1,200.50] gross" in " ".join(read(front, file).split())
+
+
+def test_a_letter_that_stands_between_struck_words_is_no_gap_in_a_line(front):
+    file = pdf(says("eleven8twelve") + b"20 402.5 26.5 .6 re 51.7 402.5 26 .6 re f")
+    assert read(front, file).endswith(f"{CROSSED}eleven]8{CROSSED}twelve]")
 
 
 @pytest.mark.parametrize(("letter", "crossed"), [("x", False), ("8", True)])
@@ -236,6 +245,12 @@ SHOWINGS = {
     "outlined": b".1 w 1 Tr " + says(WORDS),
     "drawn twice": says(WORDS) * 2,
     "underlined": says(WORDS) + b"20 398.7 150 .5 re f",
+    "underlined with dashes": says(WORDS) + b"[2 2] 0 d .5 w 20 398.7 m 170 398.7 l S",
+    "across dashed rules": says(WORDS) + b"[1 4] 0 d .5 w 62 0 m 62 800 l 92 0 m 92 800 l S",
+    "on a tint of dots": b"q .5 w [.5 1] 0 d "
+    + b"1 0 0 1 0 1.5 cm 0 390 m 200 390 l S " * 20
+    + b"Q "
+    + says(WORDS),
     "on a rule": b"0 399.8 600 .5 re f " + says(WORDS),
     "in a tight cell": says(WORDS) + b".5 w 19 398 150 9.5 re S",
     "across a column's rule": b".5 w 62 0 m 62 800 l S " + says(WORDS),
@@ -249,14 +264,7 @@ def test_what_can_be_seen_is_sent(front, how):
 
 
 STRIPES = b"q 600 0 0 800 0 0 cm BI /W 400 /H 1 /BPC 1 /CS /G ID %s EI Q " % (b"\x55" * 50)
-
-
-def test_a_scan_s_text_is_sent_except_where_its_picture_is_blacked_out(front):
-    layer = b"3 Tr " + placed((9, 20, 500, b"Name"), (9, 20, 400, b"Smith"))
-    assert read(front, pdf(STRIPES + layer + BOX)) == f"[Page 1]\nName\n{HIDDEN}\n[Pictures are left out]"
-
-
-UNDER = b"3 Tr " + placed((9, 20, 500, b"Town:")) + says("Oslo")
+UNDER = b"3 Tr " + says("Oslo")
 MASK = b"BI /W 400 /H 1 /IM true ID %s EI Q " % (b"\x55" * 50)
 SCANS = {
     "over its text": UNDER + STRIPES,
@@ -267,12 +275,11 @@ SCANS = {
 
 
 @pytest.mark.parametrize("how", SCANS)
-def test_a_scan_s_text_is_sent(front, how):
-    assert read(front, pdf(SCANS[how])) == "[Page 1]\nTown:\nOslo\n[Pictures are left out]"
-
-
-def test_a_line_drawn_on_a_scan_is_told(front):
-    assert f"Town:\n{CROSSED}Oslo]" in read(front, pdf(STRIPES + UNDER + b"18 403 m 60 403 l S"))
+def test_a_scan_s_invisible_text_is_not_sent(front, how):
+    """Stripes are no letters, as a pattern that was painted into a scan is none."""
+    with pytest.raises(anthropic.BadRequestError, match=r"page 1 is a scan.*save it as plain text"):
+        read(front, pdf(SCANS[how]))
+    assert not front.gateway.queries
 
 
 def filled(*notes, drawn=b"", look=None):
@@ -291,6 +298,7 @@ TICKED = (
 TYPED = b"<</Subtype /FreeText /Contents (Oslo) /Rect [0 0 99 20] /AP <</N 4 0 R>>>>"
 OSLO = b"BT /Helv 9 Tf 2 5 Td (Oslo) Tj ET"
 PATCH = STRIPES.replace(b"600 0 0 800 0 0", b"90 0 0 20 0 393").replace(b"\x55\x55", b"\x00\xff")
+TOWN = b"1 g 0 490 200 30 re f 0 g 0 Tr " + placed((9, 60, 500, b"Town:"))
 COVERED = {
     "entry": filled(b"4 0 R", square()),
     "half of an entry": filled(b"4 0 R", square(18)),
@@ -299,11 +307,11 @@ COVERED = {
     "entry that is shown blank": filled(FIELD[:-2] + b"/AP <</N 4 0 R>>>>", look=b"q Q"),
     "tick": filled(TICKED, square(), look=b"5 5 9 9 re f"),
     "typed comment": filled(TYPED, square(), look=OSLO),
-    "scan under a picture": pdf(STRIPES + UNDER + PATCH),
-    "scan under shapes": pdf(UNDER + STRIPES + BOX + b"1 g " + b"1 0 0 1 2 0 cm 18 395 1 15 re f " * 20),
-    "scan with a pattern painted into it": pytest.param(
-        pdf(UNDER + STRIPES), marks=pytest.mark.xfail(strict=True, reason="any pattern passes for letters")
+    "scan under a picture": pdf(STRIPES + TOWN + UNDER + PATCH),
+    "scan under shapes": pdf(
+        UNDER + STRIPES + BOX + b"1 g " + b"1 0 0 1 2 0 cm 18 395 1 15 re f " * 20 + TOWN
     ),
+    "scan with a pattern painted into it": pdf(UNDER + STRIPES + TOWN),
 }
 
 

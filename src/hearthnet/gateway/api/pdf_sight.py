@@ -1,12 +1,13 @@
 """A PDF page's text as a reader sees it: without what is hidden, and with what a line is drawn through.
 
 A letter is seen if the page, drawn without it and with it, differs in its place.
-A scan's text has no ink, so the same is asked of the picture that it stands for.
+So the inkless text that OCR lays on a scan is never seen. Nothing says that the picture still shows it.
 """
 
+import re
 from collections import Counter
-from ctypes import addressof, c_double, c_uint
-from functools import cached_property
+from ctypes import addressof, c_double
+from functools import cached_property, lru_cache
 from math import ceil, hypot, pi, sqrt
 from operator import sub
 
@@ -29,13 +30,12 @@ _TURN_STRIDE = 5
 _HEIGHTS = [each / 100 for each in range(66, -1, -3)]
 # Those of them at which a line goes through a letter. A bar over a small one, as in a mean, is above the 7th.
 _THROUGH, _THROUGH_SMALL, _SMALL = range(4, 17), range(7, 17), 0.6
-_WHITE, _UNLIKE_PAPER = (255, 255, 255, 255), (255, 128, 0, 255)
-_INKLESS = raw.FPDF_TEXTRENDERMODE_INVISIBLE, raw.FPDF_TEXTRENDERMODE_CLIP
+# Dots and dashes are looked for at so many places in a font size. A gap is up to 0.7 of it, and a dash 1.5.
+_PLACES, _GAP, _DASH = 20, 14, 30
+_DASHES = re.compile(f"(?<!-)-{{1,{_DASH}}}( {{1,{_GAP}}}-{{1,{_DASH}}}(?!-))+")
 
 # Left, top, right and bottom, in pixels.
 _Box = tuple[int, int, int, int]
-# Left, bottom, right and top, in points.
-_Bounds = tuple[float, float, float, float]
 
 
 class Sight:
@@ -73,16 +73,12 @@ class Sight:
         hidden = self.hidden
         # Texts that overlap are drawn apart, or a label on a box would vouch for what is under it.
         layers: list[tuple[bytearray, list[object], dict[int, _Box]]] = []
-        for text, boxes, inkless in self._texts():
+        for text, boxes in self._texts():
             lefts, tops, rights, bottoms = zip(*boxes.values(), strict=True)
             left, top, right, bottom = min(lefts), min(tops), max(rights), max(bottoms)
-            lines = self._covers if inkless else self._bare
             x0, y0, x1, y1 = self._loose_box(min(boxes)) or (left, top, right, bottom)  # Commas are too low.
-            if not self._is_even(lines, min(left, x0), min(top, y0), max(right, x1), max(bottom, y1)):
-                self._crossed.update(at for at in boxes if self._is_crossed(lines, at))
-            if inkless:
-                hidden.update(at for at, box in boxes.items() if not self._pictured(*box))
-                continue
+            if not self._is_even(min(left, x0), min(top, y0), max(right, x1), max(bottom, y1)):
+                self._crossed.update(filter(self._is_crossed, boxes))
             middle, edge = (top + bottom) // 2 * self._width, min(2, (right - left) // 2)
             free = (each for each in layers if 1 not in each[0][middle + left + edge : middle + right - edge])
             if not (layer := next(free, None)):
@@ -103,25 +99,19 @@ class Sight:
                     hidden.add(at)
         self._crossed -= hidden
 
-    def _texts(self) -> list[tuple[object, dict[int, _Box], bool]]:
-        """Each text with the places of its letters that are on the page, and whether it lacks ink."""
+    def _texts(self) -> list[tuple[object, dict[int, _Box]]]:
+        """Each text with the places of its letters that are on the page."""
         letters = self.letters.raw
-        found: dict[int, tuple[object, dict[int, _Box], bool]] = {}
+        found: dict[int, tuple[object, dict[int, _Box]]] = {}
         x0, x1, y0, y1 = c_double(), c_double(), c_double(), c_double()
         for at in self.places:
             if raw.FPDFText_GetUnicode(letters, at) in (9, 10, 13, 32, 160):
                 continue
             if not (text := raw.FPDFText_GetTextObject(letters, at)):
                 continue
-            if (key := addressof(text.contents)) not in found:
-                found[key] = text, {}, _inkless(text)
-            _, boxes, inkless = found[key]
-            if inkless:
-                box = self._loose_box(at)
-            else:
-                raw.FPDFText_GetCharBox(letters, at, x0, x1, y0, y1)
-                box = self._box(x0.value, y1.value, x1.value, y0.value)
-            if box:
+            _, boxes = found.setdefault(addressof(text.contents), (text, {}))
+            raw.FPDFText_GetCharBox(letters, at, x0, x1, y0, y1)
+            if box := self._box(x0.value, y1.value, x1.value, y0.value):
                 boxes[at] = box
             else:
                 self.hidden.add(at)
@@ -141,29 +131,12 @@ class Sight:
         on = 0 < x0 + x1 < 2 * self._width and 0 < y0 + y1 < 2 * self._height
         return (max(x0, 0), max(y0, 0), min(x1, self._width), min(y1, self._height)) if on else None
 
-    def _draw(self, texts: list[object], paper: tuple[int, ...] = _WHITE) -> memoryview:
+    def _draw(self, texts: list[object]) -> memoryview:
         _switch(texts, True)
         upright = -self._page.get_rotation() % 360
-        drawn = self._page.render(self._scale, rotation=upright, prefer_bgrx=True, fill_color=paper)
+        drawn = self._page.render(self._scale, rotation=upright, prefer_bgrx=True)
         _switch(texts, False)
         return memoryview(drawn.buffer).cast("B")
-
-    @cached_property
-    def _covers(self) -> memoryview:
-        """What lies on a scan. Its own pictures are the lowest, so it is drawn from above those."""
-        ground, pictures = list[object](), list[_Bounds]()
-        for part in self.parts if any(each.type == raw.FPDF_PAGEOBJ_IMAGE for each in self.parts) else ():
-            if part.type == raw.FPDF_PAGEOBJ_IMAGE:
-                bounds = _bounds(part)
-                if not any(_overlap(bounds, each) for each in pictures):
-                    ground.append(part.raw)
-                pictures.append(bounds)
-            elif not pictures and part.type in (raw.FPDF_PAGEOBJ_PATH, raw.FPDF_PAGEOBJ_SHADING):
-                ground.append(part.raw)
-        _switch(ground, False)
-        drawn = self._draw([], _UNLIKE_PAPER)
-        _switch(ground, True)
-        return drawn
 
     def _shows(self, drawn: memoryview, left: int, top: int, right: int, bottom: int) -> bool:
         """In both halves, since a tail may stick out of a box. A small letter is drawn paler than it is."""
@@ -181,24 +154,15 @@ class Sight:
                 return False
         return True
 
-    def _pictured(self, left: int, top: int, right: int, bottom: int) -> bool:
-        """A scan's text stands roughly on its picture. It is seen unless that is blank or covered."""
-        third = (bottom - top) // 3
-        left, right = max(0, min(left, right - 2 * third)), min(self._width, max(right, left + 2 * third))
-        for row in range(top + third, bottom - third // 2):
-            greens = self._bare[4 * (row * self._width + left) + 1 : 4 * (row * self._width + right) : 4]
-            if max(greens) - min(greens) > _CONTRAST:
-                return self._shows(self._covers, left, top + third, right, bottom - third // 2)
-        return False
-
-    def _is_even(self, drawn: memoryview, left: int, top: int, right: int, bottom: int) -> bool:
+    def _is_even(self, left: int, top: int, right: int, bottom: int) -> bool:
         """Whether all of a place has one colour. Most have, which spares looking for lines."""
+        drawn = self._bare
         starts = range(4 * (top * self._width + left), 4 * bottom * self._width, 4 * self._width)
         row = bytes(drawn[starts[0] : starts[0] + 4]) * (right - left)
         return all(bytes(drawn[at : at + len(row)]) == row for at in starts)
 
-    def _is_crossed(self, drawn: memoryview, at: int) -> bool:
-        """Whether something runs across a letter, with the same colour above it and below."""
+    def _is_crossed(self, at: int) -> bool:
+        """Whether a line runs across a letter, or a row of dots or dashes on plain ground does."""
         raw.FPDFText_GetCharOrigin(self.letters, at, x := c_double(), y := c_double())
         raw.FPDFText_GetMatrix(self.letters, at, turn := raw.FS_MATRIX())
         size, (left, bottom, right, top) = (
@@ -210,18 +174,41 @@ class Sight:
         height = (right - left) * abs(turn.c) + (top - bottom) * abs(turn.d)
         through = _THROUGH_SMALL if height < _SMALL * size * hypot(turn.c, turn.d) ** 2 else _THROUGH
 
-        def colour(along: float, up: float) -> memoryview:
-            column = (x.value + along * turn.a + up * size * turn.c - self._left) * self._scale
-            row = (self._top - y.value - along * turn.b - up * size * turn.d) * self._scale
-            start = 4 * (int(row) * self._width + int(column))
-            return drawn[start : start + 3]
+        drawn, scale, width = self._bare, self._scale, self._width
+        rises = [(up * size * turn.c * scale, up * size * turn.d * scale) for up in _HEIGHTS]
 
-        for along in (middle, middle - size / 8, middle + size / 8):
-            head = colour(along, _HEIGHTS[0])
-            steps = [_difference(head, colour(along, up)) for up in _HEIGHTS]
-            if not any(steps[each] > _CONTRAST and min(steps[each:]) <= _CONTRAST // 8 for each in through):
-                return False
-        return True
+        def cut(place: float) -> str:
+            along = middle + place * size / _PLACES
+            column = (x.value + along * turn.a - self._left) * scale
+            row = (self._top - y.value - along * turn.b) * scale
+            starts = [4 * (int(row - up) * width + int(column + aside)) for aside, up in rises]
+            return _kind(b"".join([drawn[start : start + 4] for start in starts]), through)
+
+        if all(cut(place) in "-=" for place in (0, -_PLACES / 8, _PLACES / 8)):
+            return True
+        # Most letters have no dash within a gap's reach, which spares looking further.
+        if next((kind for place in range(_GAP + 1) if (kind := cut(place - 2)) != " "), "") != "-":
+            return False
+        reach = _GAP + _DASH + 1
+        found = _DASHES.finditer("".join(map(cut, range(-reach, reach + 1))))
+        return any(each.start() - 2 <= reach < each.end() + 2 for each in found)
+
+
+@lru_cache(4096)
+def _kind(pixels: bytes, through: range) -> str:
+    """What a cut down a letter meets where a line would go through it.
+
+    That is nothing (" "), a line with one colour above and below ("-"), several ("="), or an edge ("?").
+    """
+    if not pixels or all(max(pixels[at::4]) - min(pixels[at::4]) <= _CONTRAST for at in range(3)):
+        return " "
+    steps = [_difference(pixels[:3], pixels[at : at + 3]) for at in range(0, len(pixels), 4)]
+    plain = "".join(" " if step <= _CONTRAST // 8 else "-" for step in steps)
+    if not (marked := [at for at, step in enumerate(steps) if at in through and step > _CONTRAST]):
+        return " "
+    if " " not in plain[marked[0] :]:
+        return "?"
+    return "-" if len(plain[: through.stop].split()) == 1 else "="
 
 
 def _upright(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, bool]:
@@ -251,23 +238,5 @@ def _switch(parts: list[object], on: bool) -> None:
         raw.FPDFPageObj_SetIsActive(each, on)
 
 
-def _difference(first: memoryview, second: memoryview) -> int:
+def _difference(first: bytes | memoryview, second: bytes | memoryview) -> int:
     return max(map(abs, map(sub, first, second)), default=0)
-
-
-def _bounds(part: pypdfium2.PdfObject) -> _Bounds:
-    bounds: _Bounds = part.get_bounds()
-    while part := part.container:
-        bounds = part.get_matrix().on_rect(*bounds)
-    return bounds
-
-
-def _overlap(first: _Bounds, second: _Bounds) -> bool:
-    """By over a point each way, since a scan may come in strips."""
-    return all(min(first[at + 2], second[at + 2]) - max(first[at], second[at]) > 1 for at in (0, 1))
-
-
-def _inkless(text: object) -> bool:
-    raw.FPDFPageObj_GetFillColor(text, colour := c_uint(), colour, colour, opacity := c_uint(1))
-    mode = raw.FPDFTextObj_GetTextRenderMode(text)
-    return mode in _INKLESS or (mode == raw.FPDF_TEXTRENDERMODE_FILL and not opacity.value)

@@ -43,6 +43,10 @@ _SYNTAX = regex.compile(
     rb"|/[^\0- ()<>\[\]/%]*|[\w.+-]+)*+",
     regex.S,
 )
+_USE_OCR = (
+    "Leave that page out, or have OCR save it as plain text, and send that. "
+    "Text that OCR has laid invisibly on a page is not read, since it may say more than the page shows."
+)
 _FORM_SETTINGS = raw.FPDF_FORMFILLINFO(version=2)
 # A tick may be any shape or none. So this letter is drawn in its place, and must be seen.
 _TICK = "X"
@@ -108,7 +112,7 @@ def _text(page: pypdfium2.PdfPage, number: int, form: object) -> str:
     whole = page_text(sight.letters.raw, sight.places) if sight.hidden else text
     length, seen = (len(" ".join(each.replace(HIDDEN, "").split())) for each in (whole, text))
     if whole.count(UNKNOWN) > _UNKNOWN_SHARE * length:
-        raise _Refused(f"the fonts of page {number} don't say what their letters are. Run OCR on it first.")
+        raise _Refused(f"the fonts of page {number} don't say what their letters are. {_USE_OCR}")
     backwards = sum(unicodedata.bidirectional(each) in ("R", "AL") for each in whole)
     if backwards > _UNKNOWN_SHARE * length:  # PDFium reverses some such words, and the order of others.
         raise _Refused(f"page {number} is written from right to left, which is not read reliably.")
@@ -116,7 +120,7 @@ def _text(page: pypdfium2.PdfPage, number: int, form: object) -> str:
     sizes = [each.get_px_size() for each in drawn if each.type == raw.FPDF_PAGEOBJ_IMAGE]
     scanned = seen < _FEW_CHARACTERS and sum(width * height for width, height in sizes) >= _SCAN_PIXELS
     if scanned or (not seen and (sizes or len(drawn) > _FEW_SHAPES)):
-        raise _Refused(f"page {number} is a scan or a picture. Run OCR on it, or leave that page out.")
+        raise _Refused(f"page {number} is a scan or a picture. {_USE_OCR}")
     marks = {
         "[Pictures are left out]": sizes,
         "[Right-to-left words may be out of order]": backwards,

@@ -110,7 +110,7 @@ Two columns, ligatures, Chinese, Japanese, Hindi, Thai, turned text and a file w
 ## What can't be seen is not sent
 
 That tester found that text under a black box went to hosts. Now the page is drawn without its text and with it, at two pixels to a point, and a letter is sent only if that changes its place by over 40 of 255.
-One rule so covers boxes, pictures, readers' marks, clipping, white on white and text off the page. A scan's text has no ink, so it is sent wherever the page under it is not blank.
+One rule so covers boxes, pictures, readers' marks, clipping, white on white and text off the page. A scan's text has no ink, so it was sent wherever the page under it was not blank, [and now is never sent](#scans-are-refused).
 
 | Option | Why not |
 |---|---|
@@ -168,7 +168,7 @@ Three kinds of text escaped that rule, and each now goes by the same drawings. I
 
 In three alternating runs, the manual of 36 pages took 1.5 to 1.7 s where it took 1.2 to 1.5. The page with the photograph took 0.5 to 0.6 s where it took 0.3 to 0.4.
 
-**Open: a pattern that is painted into the scan's own picture.** Such a file is built just as OCRmyPDF builds an honest one. Telling them apart means recognising the letters again, which needs an OCR engine.
+**Left at first: a pattern that is painted into the scan's own picture.** Such a file is built just as OCRmyPDF builds an honest one. Telling them apart means recognising the letters again, which needs an OCR engine.
 For that reason a line that was drawn on the paper is not told either: the text is what the file's OCR made of it.
 
 **Damage.** An encrypted file's streams are now checked in a decrypted copy. Of 200 copies with 16 random bytes overwritten, 132 were read with other text, and now 1. With objects packed in streams, it was 149, and is 0.
@@ -185,11 +185,41 @@ Filled forms, files under AES, unbroken lines and covered words were read rightl
 | **On a turned page, lines came last first, or a table's columns or a line's words were reversed,** with no mark. Half of the 16 ways to turn text and page did so | PDFium sorts a line's pieces from the left of the page as shown | The text is taken with the page turned so that most letters are upright. If others then run down or backwards, the model is told |
 | Typst's links were sent as readers' comments, with their addresses | A link's description was taken for a comment | Left out |
 | A bar over a small letter, as in a mean, was a line through it | Lines counted up to 0.54 of the font's size | Up to 0.45 for a small letter |
-| A dotted or dashed line marks a few letters, or none | A line must cross a letter at three places | **Open** |
+| A dotted or dashed line marks a few letters, or none | A line must cross a letter at three places | [Marked](#dots-and-dashes) |
 | Ruled paper, a grid or a shadow can count as a line. A field that cuts off its letters' lower halves hides them | As designed, and marked | Left |
 
 Our first fix for turned pages reversed text whose font has a negative size. It also asked every letter for its angle, which made 29 full pages take 4.7 to 5.6 s of processor time, and not 4.1 to 4.2.
 Asking every fifth, they take 3.2 to 3.5 s against 3.1 to 3.5, in three alternating runs. So under five turned letters may go unmarked.
+
+## Scans are refused
+
+The exception for inkless text was the only way in which words that no one can see reached a host. Someone who blurs a name in a scan has every reason to think that it is gone.
+
+| Option | Outcome |
+|---|---|
+| Draw the OCR's letters, and compare them with the picture | Not built. Its font and places only roughly fit the scan's, so any threshold guesses, and a mosaic keeps the shape of a word |
+| Recognise the letters again | Not built. It needs an OCR engine in every gateway, whose own errors would hide true words |
+| Send it, with a mark | The host has read it all the same |
+| **Inkless text is hidden like any other, so such a page is refused as a scan** | One rule, and about 50 lines fewer |
+
+**The price is that no scanned PDF is read,** as none was in 0.6.0. Tesseract's and OCRmyPDF's files are both refused now, with the remedy: have OCR save plain text, which its user can see.
+Letters that are drawn as outlines under an invisible copy go the same way.
+
+## Dots and dashes
+
+Making each path's dashes solid would take three lines, but dots are often shapes of their own. So the drawing is cut down at 20 places in a font size, and a letter is crossed if it stands in a row of two or more short marks.
+A gap may be 0.7 of the size, and a mark 1.5. Longer marks don't count, or a letter that stands between two struck words would pass for a gap. A cut with several marks is a tint, and ends the row.
+
+| One file of each, from Chromium | Before | Now |
+|---|---|---|
+| 30 lines with a dashed or dotted phrase and digit, of 9 to 40 px in three fonts | Parts, or nothing | All marked, and nothing else |
+| 15 with wavy ones | | 14. At 9 px, one misses four of a phrase's letters |
+| Dotted underlines and borders, gradients, tints of dots, and a photograph | No mark | No mark |
+| Slanted hatching behind the text | Some letters marked | More of them |
+| Seconds for 16,000 letters on a gradient, on a photograph, and underlined (one run, busy machine) | 1.1, 1.1, 5.4 | **2.6, 3.2,** 6.9 |
+| ... for a manual of 36 pages, whose text is unchanged | 1.7 | 1.7 |
+
+Dots that are further apart than a gap still count as no line.
 
 ## Two scripts that fail are no bugs
 

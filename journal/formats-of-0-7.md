@@ -17,7 +17,7 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [Two sides](two-sides.md) | A short link ends with its sender's operator, which may be missing | A gateway's `sides/` replaces `conversations/`, and its store gains `gateway/silent since` |
 | [One pool](one-pool.md) | `Abstain` names up to 64 models, and a transaction may have 9 KiB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape, and a number may break off | Nothing |
-| [Private networks](private-networks.md) | The cell `PROOF`, the message 9, the order `Privacy` and the transaction `AddKey`. An outlook's digest of the models covers the gate. Links and join files gain `secret` | The changes `Gate` and `KeyHeld`, and `RosterImage.gate`. A genesis may have version 2. A folder gains `secrets` |
+| [Private networks](private-networks.md) | The cell `PROOF`, the message 9, the order `Privacy` and the transaction `AddKey`. An outlook's digest of the models covers the gate. Links and join files gain `secret` | The changes `Gate` and `KeyHeld`, which names a relay, and `RosterImage.gate`. A genesis may have version 2. A folder gains `secrets` |
 | [Logprobs](logprobs.md) | `Request.logprobs`, and `Token.odds`, which frames carry only if they are asked for. Such an answer ends at 800 KB | Nothing |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape and no pattern, a number may break off, and a request that quotes an argument's closing tag has only the common form of call | Nothing |
 | [Slots by load](slots-by-load.md) | A later turn has `Placement.drawn` too | Nothing. A slot's moment to move follows from `Listing.deal` and the epoch |

@@ -31,8 +31,7 @@ Hosts show the same proof on anonymous links. If jurors came in under their ids,
 | Any relay | There are more colluders among them, and each could add a key |
 | **A founder's node, after the vote** | The ledger takes the first key. If its secret hasn't reached another founder's node in 10 s, that adds its own, once for each vote |
 
-Entries take any listed key, and everyone uses the first whose secret it has. So a founder that withholds costs 10 s, and no vote. If it then tells one member alone,
-to mark that member's guests, the member passes it on, and all change over. In the end [only one key stays](#one-key).
+So a founder that withholds costs 10 s, and no vote. If it then tells one member alone, the member passes it on. [Only one key ever counts](#one-key).
 
 The secret follows from the maker's key and the vote's time. So no crash loses it, and a vote that is repeated after a recovery gets another.
 No node asks for it. Whoever has it tells each linked peer that is a member on the roster which has the key, so no stale roster can give a new secret to an expelled member.
@@ -88,7 +87,7 @@ We stalled a gateway's first entry for two minutes, among 4 relays and among 10,
 **Left at the time.**
 
 - Founders who withhold can take turns, since each new key starts the others' wait again. With none, one, two and three of them the secret came after 2, 14, 24 and 34 s (simulated, one seed). Without that wait, honest founders would each add a key.
-- A founder can add its key late, and share it with its own guests alone, which marks them (by reading). That is now [mostly closed](#one-key).
+- A founder can add its key late, and share it with its own guests alone, which marks them (by reading). That is now [closed](#one-key).
 
 **What held.** In simulation, no host got a verdict in ten minutes without any secret. Once, on real processes (5 relays, 9 hosts, three gateways and the official OpenAI client):
 
@@ -102,7 +101,7 @@ A node that can't write `secrets` goes on and warns, and shares no link until it
 ## One key
 
 **Problem.** Entries took every listed key. So a colluding founder could add one, first or at any later time, and put it in its own links alone. Its guests then showed another proof than everyone else.
-A second tester, also a model, saw both ways work on whole simulated nodes. It weighed these by argument, and built the last.
+A second tester, also a model, saw both ways work on whole simulated nodes. It weighed these by argument, and built the last, which [the committee's tally](#the-committee-backs-it) has replaced.
 
 | Option | Outcome |
 |---|---|
@@ -116,8 +115,21 @@ A second tester, also a model, saw both ways work on whole simulated nodes. It w
 
 It took 31 lines. With all founders online the gate settled 1.0 to 1.5 s after the vote was seen (simulated: three seeds with 4 relays and 6 hosts, and one with 14 and 40).
 
-**Left.** Until it settles, all is as before, which has a known issue. A colluder that made the first key can also release it late and have it win, which spoils the links shared meanwhile.
-And no late key helps any more if every member has lost the secret and its maker is gone. The founders then vote again.
+**What that left.** Until it settled, all was as before. A colluder that made the first key could also release it late and have it win, which spoilt the links shared meanwhile.
+
+### The committee backs it
+
+Waiting for the tally ends both, but waiting for founders can close a network, since most may be asleep. All that the tally must show is that one honest node has the secret.
+**So it now counts seats, and no key is good before over a third of them hold it.** Colluders have fewer, or they could halt the ledger. And while blocks commit, over two thirds are online, so the honest alone are enough.
+
+| Seconds from the vote until every member has a good secret | Before | Now |
+|---|---|---|
+| Simulated: three seeds with 4 relays and 6 hosts, and one with 14 and 40 | 0.5 | 1.5 |
+
+The expected failure had also failed for a wrong reason: it asked within the 45 s for which entries still serve everyone. It now waits those out, and fails on the earlier code.
+
+**Left.** Whoever has over a third of the seats and is a founder can make a key good and withhold it, which closes the network as halting the ledger would.
+No late key helps if every member has lost the secret and its maker is gone. The founders then vote again.
 
 ## A second tester's findings
 

@@ -281,3 +281,15 @@ A model that wrote neither read these, and did not run them. No assertion change
 |---|---|
 | `end_to_end/test_first_day.py`, changing models | It follows the guide's line for retiring a model, whose blank is now `OLD`. The same model is added and retired |
 | `models/llama/check_gpu.py`, the log of a load | Its wrapper passes keyword arguments on |
+
+## The last leaks
+
+Their author changed these with the rules that they test. All are new in this release.
+
+| Test | Change |
+|---|---|
+| `overlay/test_private_networks.py`, a key works before most founders hold it | It demanded that a second key be listed. It now demands that the first work, and be the only one |
+| ... a founder can't mark its guests while most are off | No longer expected to fail. It waits out the grace, in which entries admit anyone |
+| ... three tests of offered keys | They read `offered`, since `keys` now has only the good one |
+| `gateway/api/test_pdfs.py`, three tests that a scan's text is sent | [That rule is gone](documents-and-long-readings.md#scans-are-refused). The four files of one must now be refused |
+| ... a covered scan is not sent | The label that must arrive now has ink. The painted pattern is no longer expected to fail |

@@ -91,3 +91,22 @@ llama-server's 7.2, and a cached turn's 0.47 s against 0.40, or 0.5 to 0.7 s beh
 | `standin` | 0.02 s | 0.04 s | 0.72 s | 89% | 3 answers |
 
 That is four minutes of the official client on eight hosts of one thread, with a quarter of answers audited. No query failed. A host with 4-bit weights was suspended after 3 answers.
+
+## Each cheat's grades
+
+This stood in the manual until 0.7.0, and is of 0.5.0 or earlier.
+
+| Cheat on `smollm2-360m`, in 16 answers of up to 48 tokens | Fail | Drift | Blunder or slip | Doubt | Pass |
+|---|---|---|---|---|---|
+| A smaller model | 16 | 0 | 0 | 0 | 0 |
+| The system prompt dropped | 1 | 15 | 0 | 0 | 0 |
+| 4-bit weights | 0 | 16 | 0 | 0 | 0 |
+| Two layers dropped | 1 | 14 | 0 | 1 | 0 |
+| A loop | 3 | 0 | 13 | 0 | 0 |
+| An early end | 0 | 0 | 16 | 0 | 0 |
+| A smaller model on every tenth token | 0 | 0 | 4 | 6 | 6 |
+| A smaller model's token wherever it would pass | 0 | 0 | 0 | 0 | 16 |
+
+Nine in ten loops and early ends have a blunder. The last cheat is not caught, but it must still run the real model on
+every token, and changes only near ties, which are 6% of them. It can gain a little time, since it may keep a
+draft that an honest host would drop.

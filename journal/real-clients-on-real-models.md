@@ -1,7 +1,7 @@
 # Real clients on real models
 
 **The problem.** Circles, previews and the cache were tuned on the stand-in, which reads 1,000 tokens a second or more. One core reads Granite at 20, so a few dozen wasted tokens take seconds.
-A tester, a model, ran real clients beside llama-server. The results and the method are in [the manual](../docs/models.md#beside-llama-server), and this page has the attempts.
+A tester, a model, ran real clients beside llama-server. This page has the attempts, and then [the results](#the-results).
 
 ## The agent
 
@@ -56,3 +56,34 @@ In 30 random runs on three tiny families, with edits, pins, audits, cancels and 
 - With `tool_choice: auto`, jurors get no preview of a first step, so it takes twice as long. That is nearly all of Claude Code's gap.
 - Codex CLI made both calls and answered, in 278, 50 and 50 s. llama-server took 53, 20 and 9 s, but it drops tools in namespaces, so its first prompt had about 800 tokens where ours had 2,009. Our run also wrote made-up results beside its calls.
 - The host that answers a `public` prompt seems to read the text a second time for its pin: it alone went on reading. A second user who reached it meanwhile waited 6.6 s. The first user's own next chat took 2 to 12 s, while pins were being read.
+
+## The results
+
+These stood in the manual until 0.7.0, and are of 0.5.0 or earlier.
+
+On four cores of a busy AMD EPYC, one stream gets 95 to 109% of llama-server's tokens a second with `smollm2-135m`, and
+125% with `granite-3.3-2b`. Sixteen get 82 to 93%, or 143% with `top_p` alone, since a host keeps streams going while it
+reads prompts ([the runs](between-two-steps.md#against-llama-server), give or take 10%). Jurors passed all of
+192 honest answers in [`experiments/real_models/honest.py`](checking-real-models.md#later-figures).
+
+These are from `experiments/real_models/clients.py`, with six relays and five hosts on seven cores of a busy AMD EPYC,
+and no link delays. Each host has one thread, as llama-server has, and the same file. On `granite-3.3-2b`, the OpenAI
+Agents SDK makes four required calls and answers, while its prompt grows from 141 tokens to about 400.
+
+| Seconds: medians of three runs, taken in turn | Call 1 | 2 | 3 | 4 | Answer | The loop, and its range |
+|---|---|---|---|---|---|---|
+| Three jurors | 13.9 | 9.8 | 9.9 | 10.3 | 5.5 | 51 (48 to 52) |
+| A trusted juror | 13.6 | 9.3 | 10.5 | 9.2 | 4.6 | 47 (43 to 50) |
+| llama-server | 12.5 | 8.5 | 8.9 | 9.0 | 5.5 | 45 (42 to 47) |
+| Claude Code with `--bare --tools Read`, three jurors, one run | 60 | 16 | | | 8 | 84 |
+| ... on llama-server | 34 | 14 | | | 6 | 54 |
+
+A first call that is not required takes about twice as long, since jurors read the prompt only after it is written.
+
+| Seconds to the first token on `smollm2-360m`, with a system prompt of 2,000 tokens, in three runs | Hearthnet | llama-server |
+|---|---|---|
+| The first chat | 31, 28, 30 | 33, 30, 27 |
+| A second, with `own` | 0.96, 0.52, 0.73 | 0.53, 0.39, 0.39 |
+| Another gateway's first, 15 s after chats with `public` | 1.26, 1.25, 0.99 | 0.55, 0.75, 0.63 |
+
+In the first two rows both ran at once, and in the last in turn.

@@ -3,8 +3,8 @@
 Evidence is a committed block that can't be on our branch. Keys of committees long past must not be able to
 stop a network, and what the founders gave up must not either. So these count:
 
-1. A recovery of any age, unless our last recovery lists it. Half of today's founders must have signed it, or
-   a majority of those who were in office at our last recovery.
+1. A recovery of any age, unless our last recovery lists it. It takes a majority of today's founders, or of
+   those who were in office at our last recovery. `is_founders_recovery` says when half will do.
 2. A block signed by those whom our own chain had decide its height, while we keep that height, or if it is
    higher than our newest and no later. It must be dated after our last recovery's draft.
 3. A block that the committee which our last recovery replaced, or its heirs, committed after the draft, while

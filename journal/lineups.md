@@ -1,5 +1,7 @@
 # A conversation's readers are fixed when they are drawn
 
+*In part replaced: since [two sides](two-sides.md) the count of draws is kept only in memory, and [one pool](one-pool.md) judges every model.*
+
 ## The problem
 
 A conversation [kept its order of readers](circles.md), but the order followed the roster. Each step kept the odds of 1 in 25,000, and each change of the circle was a further try (K15).

@@ -1,5 +1,7 @@
 # One rule for serving
 
+*Its pool for each model is replaced by [one pool for all](one-pool.md). The one rule stands.*
+
 **Problem.** Five places counted whether a jury exists: the refusal, `can_convict`, the ledger's check after a halt, `census` and `leave`. All counted
 a model's pool. But a host is judged by its own jury, which leaves out its operator, keeps silent seats for the suspended, and takes no vote from
 those who abstain. Each difference was a way to be served unchecked.

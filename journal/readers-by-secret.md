@@ -1,6 +1,6 @@
 # The gateway's secret draws the readers
 
-In part replaced: [circles](circles.md) have no fresh reader, and ask slow jurors last.
+In part replaced: [circles](circles.md) have no fresh reader, and ask slow jurors last. [One pool](one-pool.md) judges every model.
 
 ## The problem
 

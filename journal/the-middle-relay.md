@@ -1,5 +1,7 @@
 # The middle relay
 
+*In part replaced: a middle is drawn afresh for each conversation and host, since [a conversation keeps its routes](keeping-routes.md).*
+
 ## The problem
 
 A path was gateway, entry, door, host. A host's five doors are public, so an entry that saw two of them could usually name the host, and

@@ -1,5 +1,7 @@
 # Two fifths of usual
 
+*Its pool for each model is replaced by [one pool for all](one-pool.md). The rule for closing stands.*
+
 **Problem.** [Closing under 60% of a peak](closing-the-network.md) stopped takeovers, and became the main way to lose service. Half of the hosts
 ending their `hours` closed a network until their next shift. So did seven guests who sat for 20 s, and so did suspending two cheats, whom the
 closed network then verified with no challenge. While it was closed no relay expired, so ordinary losses halted the ledger.

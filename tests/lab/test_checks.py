@@ -1,6 +1,8 @@
 """A sound history passes, and each check fails on a history doctored to break it."""
 
+import errno
 import gzip
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -483,6 +485,7 @@ def test_a_fault_may_name_a_node_that_churn_brought_in_and_no_query_met(role):
         assert History([written(sound_history()), [fault]]).faults[0].nodes == (newcomer.name,)
 
 
+@pytest.mark.real
 def test_a_record_reads_back_though_its_last_line_was_torn(tmp_path):
     path = tmp_path / "record.jsonl"
     writer = events.Writer(path)
@@ -495,6 +498,21 @@ def test_a_record_reads_back_though_its_last_line_was_torn(tmp_path):
     assert list(events.read(packed)) == history[:-1]
     packed.write_bytes(gzip.compress(path.read_bytes()) + gzip.compress(path.read_bytes())[:15])
     assert list(events.read(packed)) == history
+
+
+@pytest.mark.real
+def test_a_recorder_goes_on_while_its_disk_stalls_and_tells_if_a_write_then_fails(tmp_path):
+    freed, writer = threading.Event(), events.Writer(tmp_path / "record.jsonl")
+
+    def write(line):
+        assert freed.wait(10), "the recorder waited for its disk"
+        raise OSError(errno.ENOSPC, "full")
+
+    writer._file.write = write
+    writer.write(written(sound_history())[0])
+    freed.set()
+    with pytest.raises(OSError, match="full"):
+        writer.close()
 
 
 def test_a_damaged_line_is_named(tmp_path):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.net import names
 from hearthnet.net.dialling import PRIVATE_ADDRESS
-from hearthnet.net.scope import public_part
+from hearthnet.net.scope import Scope, public_part
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
 from hearthnet.node.folder import Folder
@@ -148,6 +148,17 @@ def test_one_founders_name_opens_no_private_address_even_for_one_run(tmp_path, d
 
     with_relay(scene)
     assert opened != [True]
+
+
+def test_a_dial_that_comes_just_as_the_last_look_up_ends_counts_its_answer():
+    async def scene():
+        answer = asyncio.get_running_loop().create_future()
+        scope = Scope([("relay.test", 1)], (), None, lambda private: None)
+        scope.survey(lambda target: answer)
+        answer.set_result(names.literal((PRIVATE, 1)))
+        assert await scope.is_private()
+
+    asyncio.run(scene())
 
 
 def test_a_dead_name_holds_up_no_dial_and_no_answers_decide_nothing(tmp_path, dns):

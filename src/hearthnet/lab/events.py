@@ -5,7 +5,9 @@ Times are Unix seconds, and ids are cut to ID_DIGITS.
 
 import gzip
 import zlib
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal, dataclass_transform
 
@@ -138,19 +140,26 @@ Event = Planned | Named | Opened | Closed | Searched | Refereed | _Seen
 
 
 class Writer:
-    """Appends events, each in one write, so that a recorder that is killed loses at most a line."""
+    """Appends each event in one write. A thread does it, or a stalled disk would make queries look late."""
 
     def __init__(self, path: Path) -> None:
         try:
             self._file = path.open("xb", buffering=0)
         except OSError as error:
             raise SetupError(f"can't create {path}: {error.strerror}; give each record a new file") from error
+        self._thread = ThreadPoolExecutor(1, "record")
+        self._writes: deque[Future[int]] = deque()
 
     def write(self, event: Event) -> None:
-        self._file.write(msgspec.json.encode(event) + b"\n")
+        """Raises the error of an earlier write that failed, as `close` does."""
+        self._writes.append(self._thread.submit(self._file.write, msgspec.json.encode(event) + b"\n"))
+        while self._writes and self._writes[0].done():
+            self._writes.popleft().result()
 
     def close(self) -> None:
-        self._file.close()
+        with self._file, self._thread:
+            while self._writes:
+                self._writes.popleft().result()
 
 
 def read(path: Path) -> Iterator[Event]:

@@ -69,9 +69,10 @@ class Scope:
         """Until a founder has been found, it isn't."""
         while self._private is None and (waiting := [each for each in self._answers if not each.done()]):
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        self._count()  # An answer is done before its callback runs.
         return bool(self._private)
 
-    def _count(self, _: object) -> None:
+    def _count(self, _: object = None) -> None:
         """It decides once the look-ups that are left can't change the result, since a dead name is slow."""
         ended = [answer.result() for answer in self._answers if answer.done()]
         public = sum(bool(public_part(found)) for found in ended)

@@ -8,12 +8,20 @@ place and the kind are kept.
 import logging
 import sys
 import traceback
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from types import TracebackType
 
 from hearthnet.node.errors import SetupError
 
 # Errors whose text may be logged: it says only what the code got wrong, or what the owner must put right.
 _QUOTABLE = (AttributeError, ImportError, NameError, SetupError, TypeError)
+# How long a line may hold its caller up. A working log has taken it by then, so a crash loses none.
+_PATIENCE_SECONDS = 0.05
+# While the log takes nothing, further lines are dropped.
+MAX_WAITING_LINES = 1000
 
 
 class DiscreetFormatter(logging.Formatter):
@@ -44,3 +52,37 @@ def start_logging(level: str) -> None:
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("hearthnet").setLevel(level.upper())
     sys.excepthook = _log_crash
+
+
+class _Aside(logging.Handler):
+    """Passes lines to other handlers in a thread, and waits for one only if none is ahead of it."""
+
+    def __init__(self, handlers: Sequence[logging.Handler], writer: ThreadPoolExecutor) -> None:
+        super().__init__()
+        self._handlers, self._writer = handlers, writer
+        self._waiting: deque[Future[None]] = deque()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        while self._waiting and self._waiting[0].done():
+            self._waiting.popleft()
+        if len(self._waiting) < MAX_WAITING_LINES:
+            self._waiting.append(self._writer.submit(self._write, record))
+        if len(self._waiting) == 1:
+            wait(self._waiting, _PATIENCE_SECONDS)
+
+    def _write(self, record: logging.LogRecord) -> None:
+        for handler in self._handlers:
+            handler.handle(record)
+
+
+@contextmanager
+def written_aside() -> Iterator[None]:
+    """Meanwhile a thread writes the log, since a stalled disk, pipe or terminal would stop the event loop."""
+    root = logging.getLogger()
+    with ThreadPoolExecutor(1, "log") as writer:
+        writer.submit(int)  # This starts the thread, which the system may not allow later.
+        handlers, root.handlers = root.handlers, [_Aside(root.handlers, writer)]
+        try:
+            yield
+        finally:
+            root.handlers = handlers

@@ -1,0 +1,52 @@
+"""A log that takes no more, as on a stalled disk or in a terminal after Ctrl-S, must not stop its node."""
+
+import logging
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from hearthnet.node import logs
+
+pytestmark = pytest.mark.real
+
+# It logs more than a pipe holds, and then says that its loop still runs.
+TALKATIVE_NODE = """
+import logging, sys
+from unittest.mock import MagicMock
+from hearthnet.node.process import run_nodes
+
+def open_service(*_):
+    for number in range(200):
+        logging.getLogger("hearthnet").info("%d %s", number, "x" * 1000)
+    print("running", flush=True)
+    sys.exit()
+
+folder = MagicMock()
+folder.config.log_level = "info"
+run_nodes([folder], open_service)
+"""
+
+
+@pytest.mark.timeout(60)
+def test_a_node_runs_on_while_nobody_reads_its_log_and_writes_all_of_it_before_it_ends():
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", TALKATIVE_NODE], **pipes) as node:
+        try:
+            assert node.stdout.readline() == "running\n"
+            assert [int(line.split()[3]) for line in node.stderr] == list(range(200))
+        finally:
+            node.kill()
+
+
+def test_a_stalled_log_keeps_only_its_first_lines_waiting(monkeypatch):
+    freed, written, stalled = threading.Event(), [], logging.Handler()
+    stalled.emit = lambda record: freed.wait() and written.append(record.args[0])
+    monkeypatch.setattr(logging.getLogger(), "handlers", [stalled])
+    with logs.written_aside():
+        for number in range(2 * logs.MAX_WAITING_LINES):
+            logging.getLogger("hearthnet").error("%d", number)
+        freed.set()
+    assert written == list(range(logs.MAX_WAITING_LINES))
+    assert logging.getLogger().handlers == [stalled]

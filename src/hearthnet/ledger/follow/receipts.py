@@ -38,6 +38,8 @@ class Receipts:
         """The receipt of this chain that is kept only for a verdict or a revocation."""
         self._covered = 0
         self._verdict_time = _newest_verdict_time(store, verdicts)
+        self._stored_until = self.newest_time
+        """No stored one is later. So a current node reads none, and a stalled disk doesn't stop it."""
         self._recent_after = 0
         """Spares `_latest` the older ones."""
         self._loose_ends: list[Branch] | None = None
@@ -59,6 +61,7 @@ class Receipts:
 
     def add_handover(self, block: Branch) -> None:
         self._store.write({_key(block.head): encode(block)})
+        self._stored_until = max(self._stored_until, block.head.time)
 
     def add(self, heads: Sequence[Head], proof: Proof, verdicts: int) -> Branch | None:
         """Take the next `heads`, with the last one's proof and count of `verdicts`.
@@ -66,7 +69,7 @@ class Receipts:
         Returns a receipt from the same time that is not among them, and so is of another branch.
         """
         block = Branch(head := heads[-1], proof)
-        passed = _between(self._store, self._time, head.time + 1)
+        passed = _between(self._store, self._time, head.time + 1) if self._stored_until > self._time else []
         spent = [each.head for each in passed if each.head in heads and not each.head.successor]
         count = verdicts + head.decrees
         if head.successor or spent or count > self._covered:
@@ -74,6 +77,7 @@ class Receipts:
             self._store.write(dropped | {_key(head): encode(block)})
             self._covering, self._covered = None if head.successor else head, count
         self._newest, self._time = block, head.time
+        self._stored_until = max(self._stored_until, head.time)
         return next((each for each in passed if each.head not in heads), None)
 
     def on_leap(self, head: Head) -> None:

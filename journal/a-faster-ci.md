@@ -1,5 +1,7 @@
 # A faster CI
 
+Partly replaced: the tests on real processes [now run by themselves](bugs/a-stalled-disk-stops-a-node.md).
+
 **Problem.** CI took 18 minutes on 32 cores. It ran lint, the main tests and the real model's tests in turn, on 12 workers
 that each took whole files. It never checked the guards.
 

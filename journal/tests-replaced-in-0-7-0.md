@@ -293,3 +293,10 @@ Their author changed these with the rules that they test. All are new in this re
 | ... three tests of offered keys | They read `offered`, since `keys` now has only the good one |
 | `gateway/api/test_pdfs.py`, three tests that a scan's text is sent | [That rule is gone](documents-and-long-readings.md#scans-are-refused). The four files of one must now be refused |
 | ... a covered scan is not sent | The label that must arrive now has ink. The painted pattern is no longer expected to fail |
+
+## A disk for the real tests
+
+| Test | Change |
+|---|---|
+| All on real processes | CI [runs them by themselves](bugs/a-stalled-disk-stops-a-node.md), and no longer beside its other stages |
+| `lab/test_checks.py`, a record reads back | It is marked `real`, since a thread now writes the record |

@@ -26,6 +26,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)

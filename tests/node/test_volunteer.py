@@ -1,6 +1,7 @@
 """A host keeps to its owner's hours and data, and counts over all its runs."""
 
 import time
+from threading import get_ident
 
 import pytest
 
@@ -36,3 +37,11 @@ def test_totals_add_up_over_runs_and_the_day_s_data_starts_again_at_midnight(tmp
     assert totals.sums["answers"] == 4 and reason_to_rest(config, at("12:00"), totals.sums["bytes_today"])
     totals.update({"answers": 2, "bytes_today": 7e8}, at("00:00", day=2))
     assert totals.sums["bytes_today"] == 1e8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Else a kill would take back what it has shown")
+def test_counting_an_answer_does_not_wait_for_the_disk(tmp_path, monkeypatch):
+    writers = []
+    monkeypatch.setattr("hearthnet.host.totals.write_json", lambda *_, **__: writers.append(get_ident()))
+    Totals(tmp_path / "totals.json").update({"answers": 1}, at("12:00"))
+    assert get_ident() not in writers

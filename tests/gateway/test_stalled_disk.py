@@ -21,7 +21,8 @@ def test_a_gateway_follows_the_ledger_and_answers_without_reading_its_disk(monke
     network = Network(seed=1, relays=10, hosts=8).start()
     reads, epoch = reads_of_its_store(network, monkeypatch), network.gateway.ledger.roster.epoch.number
     while network.gateway.ledger.roster.epoch.number == epoch:
-        network.finish(reading := network.ask(Request("standin", (Message("user", "Name a river."),), seed=7)))
+        reading = network.ask(Request("standin", (Message("user", "Name a river."),), seed=7))
+        network.finish(reading)
         assert reading.text
         network.world.run(30)
     assert reads == []

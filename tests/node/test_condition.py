@@ -124,7 +124,7 @@ def test_a_node_that_is_cut_off_does_not_blame_the_network_while_its_lease_lasts
 
 
 class Linked(ListedService):
-    ALL_WELL = "Well."
+    all_well = "Well."
     waiting = stop = None
 
     def links(self):

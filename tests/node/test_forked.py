@@ -12,7 +12,7 @@ from tests.ledger.test_branches import forked
 
 
 class Watched(Service):
-    ALL_WELL = ""
+    all_well = ""
     stop = add_routes = None
 
     def links(self):

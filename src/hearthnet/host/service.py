@@ -61,7 +61,7 @@ def engine_settings(config: HostConfig, mapped: bool = False) -> EngineSettings:
 
 
 class HostService(ListedService):
-    ALL_WELL = "Verified and serving."
+    all_well = "Verified and serving."
 
     def __init__(
         self,
@@ -195,7 +195,7 @@ class HostService(ListedService):
     def _look(self) -> None:
         self._count()
         rest = self._reason_to_rest()
-        self.ALL_WELL = f"Verified. {rest.reason}" if rest and rest.judges else HostService.ALL_WELL
+        self.all_well = f"Verified. {rest.reason}" if rest and rest.judges else HostService.all_well
         if rest != self._rests.reason:
             self._totals.save()  # Or a host that is killed now would serve on past its limit.
             self._rests.follow(rest)

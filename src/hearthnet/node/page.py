@@ -53,7 +53,7 @@ def render(service: Service, button: str) -> web.Response:
         role=role,
         style=_STYLE,
         script=_SCRIPT,
-        condition="".join(sections) or f"<section><h2>{service.ALL_WELL}</h2></section>",
+        condition="".join(sections) or f"<section><h2>{service.all_well}</h2></section>",
         button=button and _BUTTON.format(button, button.capitalize()),
         details="".join(f"<p>{escape(line)}" for line in service.details()),
         id=service.id.hex(),

@@ -53,7 +53,7 @@ class Program(Protocol):
 
 
 class Service(ABC):
-    ALL_WELL: str
+    all_well: str
     """What the node says of itself while nothing stops it."""
 
     def __init__(self, folder: Folder, program: Program) -> None:
@@ -132,7 +132,7 @@ class Service(ABC):
         problems = self.problems()
         return {
             "ready": not any(each.stops(self.folder.config.role) for each in problems),
-            "progress": problems[0].text if problems else self.ALL_WELL,
+            "progress": problems[0].text if problems else self.all_well,
             "problems": to_builtins(problems),
         }
 
@@ -249,13 +249,13 @@ class Service(ABC):
     def report(self) -> None:
         """Log what is new. A warning says first that the node does its part, if nothing stops it."""
         problems = self.problems()
-        works = "" if any(each.stops(self.folder.config.role) for each in problems) else self.ALL_WELL
+        works = "" if any(each.stops(self.folder.config.role) for each in problems) else self.all_well
         lines = [f"{works} {each.text} {each.remedy} {each.command}".strip() for each in problems]
         if self._logged is not None:
-            for line in lines or [self.ALL_WELL]:
+            for line in lines or [self.all_well]:
                 if line not in self._logged:
                     log.info("%s", line)
-            self._logged = set(lines or [self.ALL_WELL])
+            self._logged = set(lines or [self.all_well])
 
 
 async def wait_until(condition: Callable[[], bool], seconds: float) -> bool:

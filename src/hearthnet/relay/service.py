@@ -23,7 +23,7 @@ _LOADING_SECONDS = 10.0
 
 
 class RelayService(ListedService):
-    ALL_WELL = "Listed, and relaying."
+    all_well = "Listed, and relaying."
 
     def __init__(
         self,

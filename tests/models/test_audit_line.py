@@ -78,6 +78,18 @@ def test_a_later_turns_audit_takes_a_long_ones_place_ahead_of_a_prompt_that_no_m
     assert juror.world.run_until(lambda: grades == [Grade.PASS] * 3, 1)
 
 
+def test_an_audit_that_is_short_only_after_a_long_one_does_not_take_its_place():
+    juror, kept = Juror(), Placement(salt=b"one conversation")
+    began, puller = juror.world.time, juror.start(chat(prose("prompt", 2000)), "prompt", patience=3.1)
+    juror.hear("all its leeway", 1000, placement=kept, held=True)
+    step = chat(prose("all its leeway", 1000), "Done.", "Go on.")
+    juror.engine.score(step, reference(STANDIN, step), lambda grade: None, kept, held=True)
+    juror.world.run(2)
+    juror.hear("one too many", 600, held=True)
+    assert juror.world.run_until(lambda: puller.tokens, 100)
+    assert juror.world.time - began <= latest(puller.generation.wait, 3.1)
+
+
 def test_audits_that_no_one_waits_for_leave_a_prompt_its_announced_wait():
     juror = Juror()
     juror.keep_lane_full(b"flood", 5000, held=False)

@@ -28,6 +28,38 @@ folder.config.log_level = "info"
 run_nodes([folder], open_service)
 """
 
+# asyncio logs as it frees a failed task that no one awaited, and the collector may run at any allocation.
+COLLECTING_NODE = """
+import gc, logging
+from concurrent.futures import ThreadPoolExecutor
+from hearthnet.node import logs
+
+class Garbage:
+    def __del__(self):
+        log.error("freed")
+
+log = logging.getLogger("hearthnet")
+logs.start_logging("info")
+with logs.written_aside(), ThreadPoolExecutor(1) as pool:
+    for allocations in range(1, 50):
+        for work in lambda: pool.submit(int), lambda: log.error("said"):
+            gc.collect(0)
+            cycle = Garbage()
+            cycle.itself = cycle
+            del cycle
+            gc.set_threshold(allocations)
+            work()
+            gc.set_threshold(700)
+    gc.collect()
+"""
+
+
+def test_a_line_that_the_collector_logs_in_the_midst_of_other_work_stops_nothing():
+    ended = subprocess.run(
+        [sys.executable, "-c", COLLECTING_NODE], capture_output=True, text=True, timeout=60
+    )
+    assert (ended.stderr.count("freed"), ended.stderr.count("said"), ended.returncode) == (98, 49, 0)
+
 
 @pytest.mark.timeout(60)
 def test_a_node_runs_on_while_nobody_reads_its_log_and_writes_all_of_it_before_it_ends():

@@ -8,10 +8,10 @@ place and the kind are kept.
 import logging
 import sys
 import traceback
-from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from queue import SimpleQueue
+from threading import Event, Thread
 from types import TracebackType
 
 from hearthnet.node.errors import SetupError
@@ -57,32 +57,37 @@ def start_logging(level: str) -> None:
 class _Aside(logging.Handler):
     """Passes lines to other handlers in a thread, and waits for one only if none is ahead of it."""
 
-    def __init__(self, handlers: Sequence[logging.Handler], writer: ThreadPoolExecutor) -> None:
+    def __init__(self, handlers: Sequence[logging.Handler]) -> None:
         super().__init__()
-        self._handlers, self._writer = handlers, writer
-        self._waiting: deque[Future[None]] = deque()
+        self._handlers = handlers
+        self.lines: SimpleQueue[tuple[logging.LogRecord, Event] | None] = SimpleQueue()
+        """Not an executor, which would wait for its own lock if the garbage collector logged inside one."""
+        self._taken = self._written = 0
 
     def emit(self, record: logging.LogRecord) -> None:
-        while self._waiting and self._waiting[0].done():
-            self._waiting.popleft()
-        if len(self._waiting) < MAX_WAITING_LINES:
-            self._waiting.append(self._writer.submit(self._write, record))
-        if len(self._waiting) == 1:
-            wait(self._waiting, _PATIENCE_SECONDS)
+        if (ahead := self._taken - self._written) < MAX_WAITING_LINES:
+            self._taken += 1
+            self.lines.put((record, written := Event()))
+            written.wait(0 if ahead else _PATIENCE_SECONDS)
 
-    def _write(self, record: logging.LogRecord) -> None:
-        for handler in self._handlers:
-            handler.handle(record)
+    def write_lines(self) -> None:
+        for record, written in iter(self.lines.get, None):
+            for handler in self._handlers:
+                handler.handle(record)
+            self._written += 1
+            written.set()
 
 
 @contextmanager
 def written_aside() -> Iterator[None]:
     """Meanwhile a thread writes the log, since a stalled disk, pipe or terminal would stop the event loop."""
     root = logging.getLogger()
-    with ThreadPoolExecutor(1, "log") as writer:
-        writer.submit(int)  # This starts the thread, which the system may not allow later.
-        handlers, root.handlers = root.handlers, [_Aside(root.handlers, writer)]
-        try:
-            yield
-        finally:
-            root.handlers = handlers
+    aside = _Aside(handlers := root.handlers)
+    (writer := Thread(target=aside.write_lines, name="log")).start()
+    root.handlers = [aside]
+    try:
+        yield
+    finally:
+        root.handlers = handlers
+        aside.lines.put(None)
+        writer.join()

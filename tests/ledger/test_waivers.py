@@ -89,6 +89,16 @@ def test_a_recovery_waits_for_the_number_that_was_signed_or_else_the_usual_one(l
     assert f"{left} have, and {lacking} more must" in advice(rig)
 
 
+def test_no_relay_asks_for_hosts_or_a_recovery_once_enough_have_answered():
+    rig, said = network().start().run(12), set()
+    rig.stop(rig.nodes).run(30).go(rig.relays).run(30)
+    assert "0 have, and 5 more must" in advice(rig)
+    rig.go(rig.hosts)
+    for _ in range(500):
+        said |= {node.ledger.obstacle() for node in rig.run(0.02).relays}
+    assert all(leased(rig.relays)) and not [each for each in said if " 0 more must" in (each or "")]
+
+
 @pytest.mark.parametrize("left", [0, 1])
 def test_a_waiver_needs_one_host(left):
     rig = wait_days(halted_with(left), 35)

@@ -202,11 +202,14 @@ def test_a_rival_replaces_a_text_only_after_an_hour_in_which_nobody_renews_it():
         assert in_use(rig) == winner
 
 
-def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_changes_it():
+@pytest.mark.parametrize("pause", [NOTICE_SECONDS, 0], ids=["in its time", "missed in a halt"])
+def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_changes_it(pause):
     def seed(reveal):
         rig = listed(epoch_seconds=2.0 * NOTICE_SECONDS)
         rig.next_epoch()
         rig.apply(rig.book.plan((), rig.time, rig.node("r1").id, reveal))
+        rig.block(seconds=pause)
+        assert bool(rig.roster.bulletin[TAG].seed) == bool(pause)
         rig.next_epoch()
         dealt = rig.roster.bulletin[TAG].seed
         for wish in WIDEN, RIVAL, RIVAL, LIST, LIST, WIDEN:
@@ -231,13 +234,14 @@ def test_slots_that_are_dealt_anew_move_one_by_one_and_their_hosts_know_them_thr
     def moved(before, after):
         return [(a != c) + (b != d) for (a, b), (c, d) in zip(before, after, strict=True)]
 
-    minutes = [dealt()]
-    for _ in range(50):
-        rig.block(seconds=60)
-        minutes.append(dealt())
-    assert sum(moved(minutes[0], minutes[41])) > 0.9 * 400 and minutes[41] == minutes[-1]
-    assert all(sum(moved(*pair)) < 0.1 * 400 for pair in pairwise(minutes))
-    assert all(max(moved(*pair)) < 2 for pair in zip(minutes, minutes[5:], strict=False))
+    steps = [dealt()]
+    for _ in range(100):
+        rig.block(seconds=20)
+        steps.append(dealt())
+    assert sum(moved(steps[0], steps[60])) > 0.9 * 400
+    assert steps[60] == steps[-1], "what an author can choose lasts two epochs at most"
+    assert all(sum(moved(*pair)) < 0.1 * 400 for pair in pairwise(steps))
+    assert all(max(moved(*pair)) < 2 for pair in zip(steps, steps[8:], strict=False))
 
 
 def test_ten_times_the_peak_has_room_for_two_texts_a_host_though_chance_picks_who_lists_each(monkeypatch):

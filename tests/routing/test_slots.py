@@ -15,7 +15,7 @@ from hearthnet.host.texts import REVIEW_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy.guessing import Trial, claim
 from hearthnet.lab.scripted import ScriptedLedger, host_record
-from hearthnet.ledger.bulletin import LEAST_WIDTH, LIFE_SECONDS, MOVING_EPOCHS, NOTICE_SECONDS, Listing, Wish
+from hearthnet.ledger.bulletin import LEAST_WIDTH, LIFE_SECONDS, NOTICE_SECONDS, Listing, Wish
 from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
@@ -110,7 +110,7 @@ def test_a_text_reaches_its_new_or_empty_slots_with_no_prompts_help(fault, monke
             network.restart(host)
         elif fault == "crash":
             network.machines[host].crash()
-    network.world.run(90 + MOVING_EPOCHS * 45 * (fault == "deal"))
+    network.world.run(90)
     play(network, 1, 6, lambda number: (Message("user", "Wake up."),))
     assert (slots_of(network) == before) == (fault == "restart")
     assert hits(network) > 512

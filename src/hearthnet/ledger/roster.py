@@ -13,7 +13,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.bulletin import Listing, Widened, carried_into
+from hearthnet.ledger.bulletin import Dealt, Listing, Widened, carried_into, seeded
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Aye, Exemption, Founders
 from hearthnet.ledger.gate import PUBLIC, Gate, KeyHeld
 from hearthnet.ledger.overrides import Override, added
@@ -199,6 +199,7 @@ Change = (
     | Amended
     | Listing
     | Widened
+    | Dealt
     | Awaited
     | Expelled
     | Exempted
@@ -419,6 +420,8 @@ class Roster:
                     if self._tags and change.tag not in self.bulletin:
                         self._new_tags += (change.tag,)
                     self.bulletin[change.tag] = change
+                case Dealt(seed):
+                    self.bulletin = seeded(self.bulletin.values(), self.epoch.number + 1, seed)
                 case EpochSet(epoch, oldest):
                     if epoch.number != self.epoch.number:
                         self.bulletin = carried_into(epoch, self.bulletin.values())

@@ -198,6 +198,7 @@ class Book:
             switch.if_ready(draft)
             epochs.turn(draft)
         else:
+            slots.deal(draft)
             membership.sweep(draft, min(draft.roster.epochs))
             if draft.registers.relays is not self._registers.relays:
                 epochs.vacate_seats(draft)

@@ -44,6 +44,13 @@ GUESSES = {
     ],
     "a letter": [f"{task} this letter:\n\n{LETTER}" for task in TASKS],
 }
+# Whether the host drafts, and which `measures` the entry has. Padded frames would hide all but the time.
+VIEWS = {
+    "no drafts": (False, [0, 1]),
+    "drafts": (True, range(6)),
+    "its time alone": (True, [1]),
+    "its time and length": (True, range(3)),
+}
 # Each pass takes this much more or less than its cost.
 JITTER = 0.1
 NEIGHBOURS = 5
@@ -90,7 +97,9 @@ def named(seen, columns):
     points = points / (points.std(axis=0) + 1e-9) + np.random.default_rng(0).normal(0, 1e-6, points.shape)
     truth = np.repeat(range(len(seen)), len(seen[0]))
     apart = np.linalg.norm(points[:, None] - points[None], axis=2) + np.diag([np.inf] * len(points))
-    votes = [np.bincount(truth[row], 1 + 0.5 ** np.arange(len(row))) for row in apart.argsort()[:, :NEIGHBOURS]]
+    votes = [
+        np.bincount(truth[row], 1 + 0.5 ** np.arange(len(row))) for row in apart.argsort()[:, :NEIGHBOURS]
+    ]
     return np.mean([each.argmax() == guess for each, guess in zip(votes, truth, strict=True)])
 
 
@@ -108,11 +117,10 @@ if __name__ == "__main__":
     sets = json.loads(args.answers.read_text()) if kept else write()
     if args.answers:
         args.answers.write_text(json.dumps(sets))
-    views = {"no drafts": (False, [0, 1]), "drafts": (True, range(6)), "drafts, frames alike": (True, [1])}
     for name, guesses in sets.items():
         for limit in args.tokens, 48:
             shares = {}
-            for view, (drafts, columns) in views.items():
+            for view, (drafts, columns) in VIEWS.items():
                 seen = [[measures(times(p, each[:limit], drafts)) for each in told] for p, told in guesses]
                 tried = [list(each) for count in (1, 2, 3) for each in combinations(columns, count)]
                 shares[view] = f"{max(named(seen, each) for each in tried):.0%}"

@@ -2,7 +2,7 @@
 
     python experiments/routing/redraw.py --traffic peak:age=7200 --hosts 80 --seconds 60 --rules all:MOVE=450
 
-It takes the options of `compare.py`. The simulator has no epochs, so each text gets a seed as the warm-up ends.
+It takes the options of `compare.py`. The simulator has no epochs, so texts get a seed as the warm-up ends.
 """
 
 from math import inf

@@ -88,6 +88,10 @@ class Backend(Protocol):
         """The time between two tokens of a stream."""
 
     @property
+    def draft_pace(self) -> float:
+        """As `Engine.draft_pace`."""
+
+    @property
     def busy_seconds(self) -> float:
         """The time until a call of `read` would take effect. What is being read meanwhile counts as read."""
 

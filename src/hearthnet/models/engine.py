@@ -180,6 +180,10 @@ class Engine(Protocol):
     def vocabulary(self) -> Sequence[bytes]:
         """Each token's text, by its id. It is empty if the ids are too many to list."""
 
+    @property
+    def draft_pace(self) -> float:
+        """The tokens a second that drafts can give one answer. Zero if no answer's pace follows its text."""
+
     def is_behind(self, tokens: int) -> bool:
         """Whether an audit of so many tokens would wait long. Longer jobs don't count, as it passes them."""
 

@@ -115,6 +115,7 @@ def test_each_kind_of_model_is_right_and_one_that_cannot_go_back_reads_no_draft(
     plain, drafted = rig.learn(request), rig.answer(request).answer()
     assert said(drafted) == said(plain) and rig.passes_juror(request, drafted)
     assert bool(rig.kept) is not rig.llama.room.rigid
+    assert (rig.llama.draft_pace > 1 / rig.llama.token_seconds) is bool(rig.kept), "frames would show drafts"
 
 
 def test_an_answer_that_ends_inside_a_draft_leaves_only_its_own_tokens_in_the_cache(start):

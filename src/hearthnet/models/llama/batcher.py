@@ -55,6 +55,8 @@ MIN_SLICE_TOKENS = 8
 TOKEN_SECONDS, MAX_STEP_SECONDS = 0.45, 0.35
 # A new prompt may wait for a draft as for a long slice, or for this many steps, which a CPU needs to gain.
 DRAFT_STEPS = 5
+# Drafts make an edit up to about this many times as fast. Frames have room for that, and little more.
+DRAFT_GAIN = 2.5
 # After this long with nothing to do, memory that is no longer used is given back.
 SHRINK_SECONDS = 10.0
 # A long prompt's time is summed over this many stretches, since its slices shrink as it is read.
@@ -166,6 +168,11 @@ class Batcher:
     def step_seconds(self) -> float:
         streams = self._streams
         return self._step_cost.seconds(1, len(streams) or 1, sum(len(task.ids) for task in streams))
+
+    @property
+    def draft_pace(self) -> float:
+        alone = self._step_cost.seconds(1, 1, 0)
+        return DRAFT_GAIN / alone if alone and not self._pool.rigid else 0.0
 
     def read_seconds(self, start: int, end: int, alone: bool = False) -> float:
         if end <= start:

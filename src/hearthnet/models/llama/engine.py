@@ -87,6 +87,10 @@ class Llama:
         return self._batcher.step_seconds
 
     @property
+    def draft_pace(self) -> float:
+        return self._batcher.draft_pace
+
+    @property
     def busy_seconds(self) -> float:
         return self._batcher.busy_seconds
 

@@ -52,6 +52,7 @@ class Standin:
         self.streams = profile.streams
         self.room = Room(profile.cache_tokens, profile.saved_tokens)
         self.token_seconds = profile.stream_seconds(1)
+        self.draft_pace = 0.0
         self._sequences: dict[int, list[int]] = {}
         """The state after each block."""
         self._copies: dict[int, int] = {}

@@ -17,7 +17,7 @@ Figures are p99 added seconds from the routing simulator, on 80 hosts two hours 
 | The old slot hands the text on | A host gets a text only from a prompt that has it. Not built | |
 
 The moves go at an even rate, so later minutes should be like that one. Nothing new is stored. A stored time would have differed between nodes that applied the turn before an upgrade and after it.
-The price is that slots which an author chose last up to four epochs, not two.
+The price was that slots which an author chose lasted up to four epochs, not two. [An earlier seed](#an-earlier-seed) has ended that.
 
 **A tenth of the hosts dying is still a miss:** 1.31 s against 0.65 with `peak-ram`. Of that tail 87% went to a dead host first, which is [hedging's](hedging.md) matter, and none to an empty slot.
 The simulator withdraws the dead only after that minute. A ring's window then also moves about as many living hosts' slots as dead ones' (computed). Taking the first host that a key's lot accepts would move only the dead's. Not built.
@@ -115,15 +115,46 @@ Without the even draw, agents had 0.84 s against 0.88, and private documents **0
 
 **A stranger could measure a drawn user's prompt.** Whether two turns earn a slot depends on the product of their weights, and the ledger shows it. A stranger who sent a turn every 5 s told 14 lengths apart, of 19 tried.
 Weights now have four steps. Agents' p99 was 1.37 s before, 1.36 with the steps, and 1.37 without the even draw too (40 hosts one hour old, so most of that tail was unlisted).
-The ledger still shows the stranger when such a user sends a turn. By our reading 0.6.0 showed that too, but only of first turns.
+The ledger [still shows](#a-stranger-who-watches-the-ledger) the stranger when such a user sends a turn.
 
-**An author's chosen slots still last up to four epochs.** No seed that the author can't foresee exists sooner, so any gradual move lengthens their time: from 15 to 25 minutes on average (computed). An author who can reword the text could always choose again.
+**An author's chosen slots still lasted up to four epochs.** We believed that no seed which the author can't foresee exists sooner, so that any gradual move lengthens their time: from 15 to 25 minutes on average (computed). An author who can reword the text could always choose again.
 
 | What held | How we know |
 |---|---|
 | 0.6.0's stored blocks replay alike | It wrote 100 blocks of wishes, through both deals and at its least quota. Today's code gave the same bulletin, allowances and head, since a store keeps a block's effects. **One with over 512 KiB of effects is run again instead,** and then stops the relay. [A snapshot now follows it](the-roster-at-ten-times.md#blocks-too-large-to-keep) |
 | Sorted points give the same slots as ranking | 1,950 random cases, on rings of 48 to 299 hosts |
 | An undrawn prompt changes no more than before, and a later turn's byte means nothing to another host | By reading |
+
+## An earlier seed
+
+An epoch's seed is made of what the last epoch's leaders revealed, and they reveal it in their first blocks. So what no author could foresee exists a few minutes into the epoch after the listing, and we had waited for that epoch's end.
+**Texts now get their seed a quarter of the way in, by the change `Dealt`, and their slots move over the rest.** They are done when 0.6.0 moved them all, so an author's choice never lasts longer than it did there.
+It lasts 11 minutes on average, against 15 there and 25 before (computed). If a halt skips that moment, the text takes the next epoch's seed, and moves at once.
+
+`experiments/routing/redraw.py` gives all texts a seed together, which only a benchmark's ageing or a network's first minutes do. These are means of seeds 8101 and 8102, in the minute that follows:
+
+| The move takes | p99 | Prefill, s a query |
+|---|---|---|
+| No move | 0.99 | 0.162 |
+| 20 minutes, as before | 0.98 | 0.167 |
+| **7.5 minutes** | 1.03 | 0.177 |
+| No time, as in 0.6.0 | 1.90 | 0.335 |
+
+A text's first two slots now move at least 2.8 minutes apart, and not 7. The run at full size had the slower move. We also weighed ending each text's move two epochs after its own listing. That needs a stored time, and helps little where many texts were listed at once.
+
+## A stranger who watches the ledger
+
+**Open, and older than this release.** In one trial of 0.6.0's own rule, a stranger claimed the lot every 36 s, which earned nothing. A drawn user's first turn then brought a wish within a second, at both times that we tried.
+So its entry could already match an upload with a text. Counting long later turns gives it more such moments in the same conversation, and a length that it sees anyway.
+
+| Option, by argument | Why not |
+|---|---|
+| Count first turns only, as 0.6.0 did | The first turn still tells all. Agents' p99 would go back from 1.1 to 3.3 s |
+| Hold wishes back, or send them on a grid | The stranger chooses when its own turns come, so whether a slot is earned at all dates the user's |
+| Count a later turn after a random wait of minutes | Hides only what the first turn has told, and a new agents' text would widen minutes late |
+| Each drawn turn earns a slot by lot, about one in nine, after such a wait | A stranger's turns would then tell it nothing. But one gateway could widen a text, and a flash crowd's 13 drawn turns would earn one or two slots, late |
+
+Any rule by which one turn can promptly add a slot shows that turn. Only the last option avoids it, and it is the one to build if this is worth a slower widening.
 
 ## Wrong guesses
 

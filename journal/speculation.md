@@ -63,7 +63,7 @@ On a GPU a guess should cost next to nothing, so longer drafts, and drafts for s
 
 ## What it costs elsewhere
 
-- An answer's pace now depends on its text. Relays see that in frames 0.4 s apart, and [the known issues](../docs/known-issues.md#hints-at-what-you-ask) say so. How much it tells was not measured.
+- An answer's pace now depends on its text. So [its frames are padded](#what-the-pace-showed).
 - Which passes a host makes depends on its timing, and each length of pass rounds otherwise. So one seed can give other texts on one idle host, as it already could on a busy one.
 - The manual said that [a cheat at near ties](bugs/forgery-that-looks-like-noise.md) saves no work. It can now keep a guess that an honest host would drop.
 
@@ -73,3 +73,31 @@ A tester, a model, had SmolLM2-135M repeat 20 pieces of code and SmolLM2-360M 10
 The costs of passes were left at their first guesses, and drafts gave 17 to 84% of a conversation's tokens.
 
 All 30 first answers had the same tokens either way, each second turn found as much in the cache, and a second engine passed all 120 answers. So wide a range of shares is what the pace can show to a relay. That was not measured on a link.
+
+## What the pace showed
+
+`experiments/real_models/pace.py --samples 16 --tokens 192` had SmolLM2-360M answer three sets of eight prompts, 16 times each. The passes and their times are computed from those answers, by the host's own rules.
+An entry that knows the host's speed, and nothing of a prompt's length, names the prompt by the nearest other answers. Chance is 12%. Each figure is the best of several measures, and gaps under 10 points are noise.
+
+| Prompts that it names | No drafts | Drafts | With only the whole time | ... and the length |
+|---|---|---|---|---|
+| Essays on eight topics | 30% | 30% | 21% | 30% |
+| One edit of eight functions | 23% | **45%** | 15% | 26% |
+| Eight tasks on one letter | 29% | 35% | 27% | 30% |
+| Those edits, all cut at 48 tokens | 12% | **44%** | 20% | 20% |
+| Those tasks, likewise | 23% | 34% | 16% | 26% |
+
+So drafts did help, and by where the pace changes, not by its mean. **A host that can draft now pads all of an answer's frames to one size,** which leaves the third column. It is the fourth if the answer goes to jurors, since that upload shows its length.
+Frames used to show that length exactly.
+
+| Option | Why not |
+|---|---|
+| Send at the plain pace | That is all of the gain |
+| Pad only while the host has no other work | It would save a busy host's bytes. But an entry could then ask hosts in turn, and see when its user's frames change |
+| Room for the longest drafts in every pass | 16 times the tokens' bytes. So a frame has room for 2.5 times the plain pace, rounded up to a power of two, and the rest waits |
+| Send empty frames until a plain answer would have ended | An agent's next request shows the true end |
+
+**Cost.** At 40 tokens a second a frame has about 1.3 KB, where it had 0.4 (computed). The stand-in doesn't draft, so no benchmark has that. A machine on which drafts gain more than the room allows, as a GPU may, is held to it.
+
+**Left.** An answer that copies still ends sooner, as it must if drafts are to gain anything. Where all guesses give one length, that may tell a little: 20% against 12%, and 27% with other noise.
+A new path's first frame shows how many frames' tokens it catches up on. And with many logprobs, before the gateway has the vocabulary, a beat's tokens can take a second frame.

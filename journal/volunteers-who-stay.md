@@ -120,7 +120,7 @@ In simulation, a lone writer of junk was dropped by hosts that only judged, afte
 
 We had feared that the starved thread would hold Python's lock, or leave its engine's estimates too high to take work again. Another thread was at most 35 ms late, and the estimates were within a third after 13 s.
 
-**Open: colluders' share of a night's writers.** It now has a row among the known issues. To keep them under half, 30% of the peak would have to serve, which is near the 40% that keeps a network open without judges, and more than a second model usually has.
+Colluders' share of a night's writers [has no fix](#a-floor-on-writers).
 By reading only, the rule that doubts may sideline no more than a minority of writers protects no one on such a night, since the honest are that minority.
 
 Not tried: a graphics card, macOS, and the cost of `status` among over 200 hosts.
@@ -133,3 +133,16 @@ Not tried: a graphics card, macOS, and the cost of `status` among over 200 hosts
 | Relays that start together keep to their levels | The second level of 40 relays restarted while all of the first was dead, on three seeds | All had leases after 6.1 s |
 | A late first block, and stray pages | Read | Nothing found. The wall clock lengthens a wait, and grants no lease |
 | A host looks for slots only among texts that it could hold | Read | Nothing found. A prompt's text is still looked up when it comes |
+
+## A floor on writers
+
+If 15 colluders stay and 10 honest hosts serve, a gateway must draw among 25 that it can't tell apart. So colluders write 60% whatever the rule, unless the query is refused or more honest hosts write.
+
+| Option | Outcome |
+|---|---|
+| Refuse while colluders could be half of the writers | We counted those hours in the simulated days above. They are 6.8 and 5.9 a day with 35% judging, and 6.2 and 7.2 with all, so half of the closed night would be back. Colluders would still read 49% |
+| Let judges write when few serve | That is serving, which their owners have declined. They can choose it by dropping their hours |
+| Prefer old or well-rated writers | A colluder that only reads is never caught, and is the steadiest of hosts |
+
+The same floor would refuse most second models, whose few hosts could always all collude. So this is the design's limit on the share that colluders read, and the threat model has it.
+Judges take nothing from anyone: in every hour that is open without them, colluders' share of writers is the same, and their share of jurors lower.

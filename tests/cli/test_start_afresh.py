@@ -103,6 +103,17 @@ def test_a_readers_link_is_not_dialled_until_the_user_starts_afresh(user):
 def test_a_damaged_record_stops_the_gateway_until_the_user_starts_afresh(user):
     (user.folder.sides_path / "record").write_bytes(b"damaged")
     assert "hearthnet start-afresh" in user.run("gateway", status=1)
-    assert "The damaged record is gone" in user.run("start-afresh")
+    assert "has a new record" in user.run("start-afresh")
     with user.gateway():
+        assert len(user.carriers()) == 2
+
+
+def test_so_does_a_key_that_is_restored_without_its_record(user, six):
+    lost = user.folder.path.rename(user.home / "lost")
+    user.folder.path.mkdir()
+    (lost / "node.key").rename(user.folder.key_path)
+    link = link_of(six.people[3])
+    assert "hearthnet start-afresh" in user.run("gateway", "--join", link, status=1)
+    assert "Start new conversations" in user.run("start-afresh")
+    with user.gateway("--join", link):
         assert len(user.carriers()) == 2

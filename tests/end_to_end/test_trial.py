@@ -18,7 +18,7 @@ from tests.end_to_end.test_main_job import client_of, request
 pytestmark = pytest.mark.real
 
 # The lab's own, and those whose contents no start reads.
-UNREAD = ("log", "testbed.json", "lock", "stopped", "*.lock", ".*", "*.sqlite-*")
+UNREAD = ("log", "testbed.json", "lock", "stopped", "used", "*.lock", ".*", "*.sqlite-*")
 
 
 @pytest.fixture(scope="module")

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tarfile
+import time
 from itertools import count
 from queue import Queue
 from types import SimpleNamespace
@@ -25,7 +26,7 @@ from hearthnet.node.files import ensure_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import pack_link
 from hearthnet.node.lock import Lock
-from hearthnet.node.sides_file import SidesFile, borrow_sides
+from hearthnet.node.sides_file import SidesFile, borrow_sides, forget_lost_sides
 from hearthnet.overlay.client.sides import UNDATED, Record
 from tests.release.test_resuming import HERE
 
@@ -105,13 +106,46 @@ def test_after_a_crash_all_who_were_cleared_count_as_readers(folder):
     assert loaded(folder).readers == {BOB: UNDATED, CAT: UNDATED}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old copy is taken for today's record.")
-def test_a_restored_copy_does_not_free_one_who_has_read_since(folder, tmp_path):
-    stop_cleanly(folder)
-    shutil.copytree(folder.sides_path, backup := tmp_path / "backup")
+def restore_after_cat_has_read(folder, backup, record, copy=shutil.copy2):
+    """The backup is of that `record`. It is put back in a later tick of the clock that dates files."""
+    stop_cleanly(folder, record)
+    shutil.copytree(folder.path, backup, copy_function=copy)
     stop_cleanly(folder, msgspec.structs.replace(RECORD, readers={BOB: 2**40, CAT: 2**40}))
-    shutil.copytree(backup, folder.sides_path, dirs_exist_ok=True)
+    time.sleep(0.02)
+    shutil.copytree(backup, folder.path, copy_function=copy, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2], ids=["with new dates", "with its dates"])
+def test_a_restored_copy_does_not_free_one_who_has_read_since(folder, tmp_path_factory, copy):
+    restore_after_cat_has_read(folder, tmp_path_factory.mktemp("backup") / "it", RECORD, copy)
+    assert admitted(folder, ANN, CAT) == {ANN} and CAT in loaded(folder).readers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old copy has never heard of it.")
+def test_a_restored_copy_does_not_free_one_who_has_joined_and_read_since(folder, tmp_path_factory):
+    before_cat = msgspec.structs.replace(RECORD, cleared=(BOB,))
+    restore_after_cat_has_read(folder, tmp_path_factory.mktemp("backup") / "it", before_cat)
     assert not admitted(folder, CAT)
+
+
+def test_a_commands_write_is_not_taken_for_a_copy(folder):
+    stop_cleanly(folder, msgspec.structs.replace(RECORD, carriers={}))
+    time.sleep(0.02)
+    assert admitted(folder, ANN) == {ANN} and CAT not in loaded(folder).readers
+
+
+def test_a_deleted_record_stops_all_dialling_until_it_is_forgotten(folder):
+    stop_cleanly(folder)
+    shutil.rmtree(folder.sides_path)
+    for use in loaded, lambda folder: admitted(folder, BOB):
+        with pytest.raises(SetupError, match=r"is missing.*hearthnet start-afresh"):
+            use(folder)
+    assert forget_lost_sides(folder) and loaded(folder) == Record()
+
+
+def test_a_sound_record_is_not_forgotten(folder):
+    stop_cleanly(folder)
+    assert not forget_lost_sides(folder) and loaded(folder) == RECORD
 
 
 OLD_LINK = pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="It doesn't name its sender."))
@@ -137,7 +171,7 @@ def test_a_write_is_confirmed_only_once_the_disk_has_room(folder, monkeypatch):
 
     monkeypatch.setattr(sides_file, "write_file", full_at_first)
     file.save(encode(RECORD), lambda: "durable")
-    assert calls.get(timeout=30)() == "durable" and tries == [True] * 3
+    assert calls.get(timeout=30)() == "durable" and tries == [True] * 4  # The last writes `used`.
     assert loaded(folder).carriers == RECORD.carriers
 
 

@@ -10,7 +10,7 @@ from hearthnet.cli.terminal import printable
 from hearthnet.node.condition import command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
-from hearthnet.node.sides_file import DamagedRecordError, borrow_sides, forget_sides
+from hearthnet.node.sides_file import borrow_sides, forget_lost_sides
 from hearthnet.node.system import is_anothers
 from hearthnet.node.visit import Visit, visit
 from hearthnet.overlay.client.choice import entry_secret, next_to_move
@@ -34,11 +34,10 @@ def run(args: argparse.Namespace) -> int:
     if is_anothers(folder.key_path):
         raise SetupError(f"run this as the user who owns {folder.path}")
     folder.lock.take()
-    try:
+    if forget_lost_sides(folder):
+        said = f"The gateway has a new record, so a reader may come to see your address.\n{_NEW_CHATS}"
+    else:
         said = visit(folder, partial(_move_one, relays_in(args.link, folder) if args.link else None))
-    except DamagedRecordError:
-        forget_sides(folder)
-        said = f"The damaged record is gone, so a reader may come to see your address.\n{_NEW_CHATS}"
     join = ["--join", args.link] if args.link else []
     print(printable(f"{said}\nNow start the gateway: {command(folder, 'gateway', *join)}"))
     return 0

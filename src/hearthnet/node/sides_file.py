@@ -1,10 +1,11 @@
 """A gateway's record of its two sides, on disk. No peer could give it back, so it lies beside the key.
 
     sides/record    replaced whole, and checked by its digest
-    sides/stopped   there between a clean stop and the next start, when the record names every reader
+    sides/stopped   vouches that this very file names every reader, from a clean stop to the next start
+    used            says that there has been a record, so that its loss is noticed
 
 Whoever holds the folder's lock is the only writer. So a command beside a running gateway dials no relay that
-the gateway doesn't. A damaged record stops all dialling, until the user starts afresh.
+the gateway doesn't. A damaged or lost record stops all dialling, until the user starts afresh.
 """
 
 import logging
@@ -20,7 +21,7 @@ from hearthnet.net.wire import encode
 from hearthnet.node import old_register
 from hearthnet.node.condition import command
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists, make_folder, read_bytes, remove_file, write_file
+from hearthnet.node.files import exists, make_folder, read_bytes, reading, remove_file, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
 from hearthnet.node.system import is_anothers
@@ -33,7 +34,7 @@ RETRY_SECONDS = 0.5
 _DIGEST_BYTES = 32
 
 
-class DamagedRecordError(SetupError):
+class _LostRecordError(SetupError):
     pass
 
 
@@ -46,23 +47,25 @@ class _Files:
         self._stopped = folder.sides_path / "stopped"
 
     def load(self) -> Record:
-        if not exists(self._record):
+        if self._is_new():
             return Record()
+        if not exists(self._record):
+            raise self._lost("missing")
         data = read_bytes(self._record)
         with suppress(PeerError):
             if data == _with_digest(data[_DIGEST_BYTES:]):
                 record = RECORD.decode(data[_DIGEST_BYTES:])
                 # Guard: test_after_a_crash_all_who_were_cleared_count_as_readers
-                if not exists(self._stopped):
+                if not (exists(self._stopped) and read_bytes(self._stopped) == self._stamp()):
                     record.presume_all_read()
                 return record
-        raise DamagedRecordError(
-            f"{self._record} is damaged, so it is not known who may see your address. To go on without it, "
-            f"run this, and go back to no earlier conversation: {command(self._folder, 'start-afresh')}"
-        )
+        raise self._lost("damaged")
 
     def save(self, record: bytes, durable: Callable[[], object]) -> None:
+        """No one reads meanwhile, so the record names every reader."""
         self._write(record)
+        with suppress(SetupError):
+            write_file(self._stopped, self._stamp(), secret=True)
         durable()
 
     @contextmanager
@@ -72,13 +75,27 @@ class _Files:
             make_folder(self._folder.sides_path)
         with editing(self._record):
             if self._may_write():
-                if not exists(self._record):
+                if self._is_new():
                     self._take_over()
                 old_register.erase(self._folder)
             yield
 
     def _may_write(self) -> bool:
         return True
+
+    def _is_new(self) -> bool:
+        return not (exists(self._record) or exists(self._folder.used_path))
+
+    def _stamp(self) -> bytes:
+        """No program that copies a file can set this date. A copy may be old, and so counts as a crash."""
+        with reading(self._record):
+            return b"%d" % self._record.stat().st_ctime_ns
+
+    def _lost(self, how: str) -> SetupError:
+        return _LostRecordError(
+            f"{self._record} is {how}, so it is not known who may see your address. To go on without it, "
+            f"run this, and go back to no earlier conversation: {command(self._folder, 'start-afresh')}"
+        )
 
     def _take_over(self) -> None:
         if (record := old_register.read(self._folder)) is None:
@@ -88,6 +105,7 @@ class _Files:
 
     def _write(self, record: bytes) -> None:
         write_file(self._record, _with_digest(record), secret=True)
+        note_used(self._folder)
 
 
 class SidesFile(_Files):
@@ -126,8 +144,7 @@ class SidesFile(_Files):
         self._closing.set()
         self._writer.shutdown()
         with suppress(SetupError):
-            self._write(record)
-            write_file(self._stopped, b"", secret=True)
+            super().save(record, lambda: None)
 
 
 class _Borrowed(_Files):
@@ -171,9 +188,20 @@ def borrow_sides(
         yield sides
 
 
-def forget_sides(folder: Folder) -> None:
-    """Only for a damaged record. The gateway's secret will draw nearly the same sides again."""
-    _Files(folder).save(encode(Record()), lambda: None)
+def note_used(folder: Folder) -> None:
+    if not exists(folder.used_path):
+        write_file(folder.used_path, b"", secret=True)
+
+
+def forget_lost_sides(folder: Folder) -> bool:
+    """Whether the record was damaged or missing. The secret will draw nearly the same sides again."""
+    with (files := _Files(folder)).opening():
+        try:
+            files.load()
+        except _LostRecordError:
+            files.save(encode(Record()), lambda: None)
+            return True
+    return False
 
 
 def _with_digest(record: bytes) -> bytes:

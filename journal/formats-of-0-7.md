@@ -14,7 +14,7 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [Dates](the-day-of-a-prompt.md) and [thoughts](a-models-own-thoughts.md) | `Request.day` and `Message.thought` | A listed text keeps its name, which covers neither. A newly calibrated model's marks are an entry in `Model.features` |
 | [Sampling defaults](sampling-defaults.md) | Nothing, since gateways fill them in | Another entry in a newly calibrated model's `features` |
 | [Counted witnesses](counted-witnesses.md) | `Recovery` gains `witnesses` and `empty_hosts`, `Inquiry` the named hosts, and `Testimony` `blank`. `Recover` loses `stale` | The same fields in a stored recovery, signed only if used. Ids after a waiver's date. `proven` is new, and `given` is no longer read |
-| [Two sides](two-sides.md) | A short link ends with its sender's operator, which may be missing | A gateway's `sides/` replaces `conversations/`, and its store gains `gateway/silent since` |
+| [Two sides](two-sides.md) | A short link ends with its sender's operator, which may be missing | A gateway's `sides/` and `used` replace `conversations/`, and its store gains `gateway/silent since` |
 | [One pool](one-pool.md) | `Abstain` names up to 64 models, and a transaction may have 9 KiB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape, and a number may break off | Nothing |
 | [Private networks](private-networks.md) | The cell `PROOF`, the message 9, the order `Privacy` and the transaction `AddKey`. An outlook's digest of the models covers the gate. Links and join files gain `secret` | The changes `Gate` and `KeyHeld`, which names a relay, and `RosterImage.gate`. A genesis may have version 2. A folder gains `secrets` |

@@ -300,3 +300,11 @@ Their author changed these with the rules that they test. All are new in this re
 |---|---|
 | All on real processes | CI [runs them by themselves](bugs/a-stalled-disk-stops-a-node.md), and no longer beside its other stages |
 | `lab/test_checks.py`, a record reads back | It is marked `real`, since a thread now writes the record |
+
+## A lost record of sides
+
+| Test | Change |
+|---|---|
+| `node/test_sides_file.py`, a restored copy | It passes, for the whole folder and both kinds of copy. A new expected failure has a reader who joined after the backup |
+| ... a write is confirmed only once the disk has room | It expects a fourth write before that, of [the file `used`](two-sides.md#a-lost-or-restored-record) |
+| `end_to_end/test_trial.py`, no file can be unreadable unnoticed | It leaves out `used`, which is empty and never read |

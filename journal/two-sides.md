@@ -37,7 +37,7 @@ Among 3,000 hosts, most of a light user's queries go to an operator who has yet 
 | Permits that expire | A full disk would stop all queries after a day, and each use would depend on a clock (argued) |
 | **Clear each listed host's operator ahead of need, and note in memory who did read** | Chosen. A clean stop saves the notes. After a crash, all who were cleared count as readers. Only a first dial waits for the disk |
 
-The mark of a clean stop is an empty file, since a start must remove it, and a full disk allows that. The record is one file with a digest, replaced whole. SQLite would
+The mark of a clean stop is a file of its own, since a start must remove it, and a full disk allows that. The record is one file with a digest, replaced whole. SQLite would
 write less, but it drops a damaged log without a word, and here that is a leak. The price was a whole record for each new operator: 1 MB among 30,000.
 
 So a large record is now written once for many newcomers. A write that is put off is safe for the same reason as a slow disk: what it takes away is gone at once, and what it grants waits.
@@ -49,11 +49,27 @@ or a plain timer, which would keep a gateway that wakes to a new roster from nin
 |---|---|
 | A full or failing disk | The sides freeze. Those who are cleared go on reading, and no new relay is dialled |
 | A read-only folder | The gateway doesn't start, as before. Commands dial only what it last dialled |
-| A damaged record | Nothing is dialled, until `start-afresh` drops it |
+| A damaged or deleted record, or a key that is restored without it | Nothing is dialled, until `start-afresh` makes a new one |
 | A command beside a running gateway, or under another user | It writes nothing, and dials only what the gateway does |
-| A deleted record, or an old copy | Nothing shows it, so that is a [known issue](../docs/known-issues.md#your-address) |
+| A copy of the record | It [counts as a crash](#a-lost-or-restored-record) |
 
 We first knew the gateway's own process by its id. Two containers on one volume can both be process 1, so it now goes by who took the lock.
+
+### A lost or restored record
+
+At first nothing showed that `sides/` had been deleted or restored. That was a step back: 0.6.0 knew a used key, and a copy by its file's date, and then kept older conversations off standbys.
+
+A loss is now noticed by the empty file `used`, which follows the first record, and by a key in a folder without settings. It is refused as damage is. For a copy we weighed these, by argument:
+
+| Option | Result |
+|---|---|
+| Refuse a copy | It closes the most. But a new owner, a backup by hard links and an upgrade's trial all look like one, and the remedy would drop a sound record |
+| Count everyone but the carriers as a reader for a week | After any of those, a large network's gateway would have no reserve, and be refused once its entries had left |
+| Trust no clean stop at all | It needs no detection, so it covers a disk's snapshot too. But after one restart, a user who has asked nothing could name no `entries` and use no link |
+| **A copy counts as a crash** | Chosen. The mark of a clean stop holds the record's time of change, which no copy keeps. A wrong guess costs only what a power cut does |
+
+So all who could read when the copy was made count as readers. An old copy still knows nothing of who has joined or changed sides since, and a disk's snapshot keeps that time. A new folder with a new key knows no one.
+Those stay a [known issue](../docs/known-issues.md#your-address).
 
 ### Clocks
 
@@ -165,7 +181,10 @@ Nor did one after an upgrade of a running 0.6.0 club, though 0.6.0 itself had di
 
 A second tester, also a model, read those fixes, and joined a club on real processes by a link that 0.6.0's code had encoded. Its relay's operator took the address side, and the folder knew the link by the same digest.
 A link's word protects only against an honest sender: one who leaves out the name, or gives another's, is as free to read as before.
-We then had gateways refuse a link without a name before dialling it, in [five lines](../experiments/refuse-links-without-a-name.patch). That would end every short link of every earlier release, which an upgrade promises to keep, and a dishonest sender would just give another's name. So it stays open.
+We then had gateways refuse a link without a name before dialling it, in [five lines](../experiments/refuse-links-without-a-name.patch). That would end every short link of every earlier release, which an upgrade promises to keep, and a dishonest sender would just give another's name.
+
+Last we let no one read while a relay of unknown operator is on the address side, in [two lines](../experiments/no-readers-after-a-dead-link.patch). That believes no link. But one dead link then had a simulated club of six refuse its query,
+and would for a week. It also stops no dishonest sender, who can give an `https` address, or run the relay under a second key. So it stays open. 0.6.0 let the sender of every link read, even one that worked.
 
 A gateway that was off for three weeks, and has lost its entries, must run for four before it replaces them by itself. Counting silence by the machine's clock alone cut that to one, and was dropped:
 a laptop that is offline both before and after a holiday would give up entries that work (argued).

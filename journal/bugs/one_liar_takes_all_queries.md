@@ -70,7 +70,7 @@ A doubter who only leaves, or loses its seat, lifts nothing, or a cheat could wa
 **A silent juror got round the rule,** since a tie took two findings. Among five people, one that graded nothing had both other hosts doubted after four tool calls. It then wrote all 24 plain answers of 40 that completed, and the rest ran out their deadlines.
 Now one juror's silence, where all others pass, is a tie. It wrote 2 of the 40, and the last 34 were refused with its name. The silence of several, or an absence, still isn't one.
 
-At a query every 2 s, overdue cases keep the others out of use first, so it still writes nearly all answers for about 110 s, and 16 more when the tie is tried again.
+At a query every 2 s, overdue cases kept the others out of use first, so it still wrote nearly all answers for about 110 s. [That is closed below](#silence-costs-the-juror-too).
 The cost is that an honest juror which gives no finding for two minutes brings refusals too: 6 of 110 queries in one run, though a tie can stand for ten minutes. Pauses of 20 and 120 s, and a silence of 40 s, brought none.
 
 | With every answer audited | Result |
@@ -81,7 +81,28 @@ The cost is that an honest juror which gives no finding for two minutes brings r
 
 By reading, a plain answer's pass releases nothing that is held. Not tried: a liar that makes itself look absent to jurors' messages alone.
 
-`test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load` is the expected failure for the silent juror's first 110 s. It writes 41 of 50 answers.
+## Silence costs the juror too
+
+An overdue case kept its host out of use, but not the juror who held it up. Now, if all other readers have passed the answer, that juror's operator writes nothing for as long as the host doesn't.
+With three readers or more, the others decide the case, so the rule all but never applies there.
+
+Each figure is one simulated run among five people, with every answer audited and a query every 2 s. 0.6.0 had a fourth reader, so both leaks came with the two sides.
+In one of its three networks the juror's host wrote nothing at all.
+
+| The juror wrote | 0.6.0 | Before | Now |
+|---|---|---|---|
+| Of 50, if it grades nothing | 16, 0, 19 | 41, 39, 40 | 2, 3, 3 |
+| ... and so many failed | 0 | 2, 1, 4 | 39, 36, 40 |
+| Of 100, if it doubts one host's answers | 38, 0, 30 | 41, 48, 54 | The same |
+
+**Cost.** A silent juror now stops the service at once, and not after two minutes. Until the tie, the refusal doesn't name it, and a quarter of the failed queries run out their deadlines.
+For honest clubs we ran 100 queries on two other seeds: plain ones, audited ones, and half tool calls. Nothing changed in calm, with one juror 5 or 40 times slower, or with one paused for 20 s.
+One that wrote answers but graded none for 40 s brought 0, 11 and 15 refusals, where there were none.
+
+**The liar about one host stays.** The same rule for doubts would leave only the third reader to write. If the doubt is true, that one is the cheat's friend, and would write every answer.
+Half is what one of two usable writers gets, so only a sixth person lowers it.
+
+**Test.** `test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load`.
 
 ## The deepest night
 

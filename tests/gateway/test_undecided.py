@@ -233,7 +233,6 @@ def test_one_silent_juror_among_five_people_does_not_write_every_answer_and_is_n
     completed(network, network.ask(request(max_tokens=5)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Overdue cases bar the others before any tie")
 def test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load():
     network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
     liar = next(iter(network.hosts))

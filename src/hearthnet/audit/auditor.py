@@ -84,6 +84,8 @@ class Auditor:
         self._secret = runtime.random(32)
         self._cases: dict[bytes, dict[Case, Probation]] = {}
         """Each host's open cases, oldest first, and its probation when each opened."""
+        self._holdouts: dict[Case, bytes] = {}
+        """The open cases that one juror alone keeps from passing, and its operator."""
         self._docket = Docket(runtime, ledger, self._file_again)
         self._waiting: dict[Case, Decided] = {}
         self._open_bytes = 0
@@ -163,9 +165,14 @@ class Auditor:
         return all(juror.operator != host.operator for juror in jurors if juror)
 
     def usable(self, host: Node) -> bool:
-        """False while the host stands accused or its audit is overdue, or it is young and cases abound."""
+        """False while the host stands accused, an audit is overdue for or by it, or it awaits room."""
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
         if any(case.bars_host for case in self._cases.get(host.id, ())):
+            return False
+        # Or a juror would gain its rivals' prompts by keeping their cases overdue.
+        held_up = (case for case, operator in self._holdouts.items() if operator == host.operator)
+        # Guard: test_one_silent_juror_among_five_people_writes_only_its_share_of_a_steady_load
+        if any(case.bars_host and not case.held_up_here for case in held_up):
             return False
         return host.id not in self._shunned and not self._awaits_room(host)
 
@@ -344,6 +351,9 @@ class Auditor:
 
     def _on_step(self, case: Case) -> None:
         result = case.reply
+        self._holdouts.pop(case, None)
+        if case.holdout and not case.closed:
+            self._holdouts[case] = case.holdout.operator
         self._refer(case)
         if (case.closed or case.stalled) and case.bears_on_host:
             self._judge_host(case)

@@ -221,6 +221,14 @@ A gap may be 0.7 of the size, and a mark 1.5. Longer marks don't count, or a let
 
 Dots that are further apart than a gap still count as no line.
 
+**A tester's findings.** A model that wrote neither rule read 45 TeX manuals with the code before and after. It also made files with Chromium, LibreOffice, pdfLaTeX, Ghostscript and Tesseract.
+
+- No manual was newly refused, or had more hidden text. Reading them took 12% longer (one run).
+- Every whole, double, dashed, dotted and wavy strike was marked whole. Dotted leaders and borders, fractions and dotted paper brought no mark.
+- New wrong marks: four letters in two manuals' drawings, a subscript that a dotted underline crosses, and a chart's label on a dashed grid line.
+- LibreOffice's strikes with `/` or `X`, and LaTeX's `\xout`, are letters. They are sent beside the words, with no mark, as before.
+- Tesseract's scan was refused, and black on black was left out.
+
 ## Two scripts that fail are no bugs
 
 - `own_system_prompt_is_read_for_every_chat` needs its argument. With `gateway.cache=own`, later chats hit 5,952 of about 6,000 tokens. The default doesn't link a user's chats.

@@ -131,6 +131,9 @@ The expected failure had also failed for a wrong reason: it asked within the 45 
 **Left.** Whoever has over a third of the seats and is a founder can make a key good and withhold it, which closes the network as halting the ledger would.
 No late key helps if every member has lost the secret and its maker is gone. The founders then vote again.
 
+A third tester, also a model, read this, and ran six people's relays and hosts once on real processes. The network was founded private, and voted so again with one relay killed and one host paused.
+Members' gateways went on, and a guest was refused after 17 s. Then five people's nodes were killed, and one relay lost its store and another its `secrets`. Service was back in 10 s, and only a new link let the guest in.
+
 ## A second tester's findings
 
 It was a model too, and tested the first one's fixes, and what no one had run.

@@ -308,3 +308,22 @@ Their author changed these with the rules that they test. All are new in this re
 | `node/test_sides_file.py`, a restored copy | It passes, for the whole folder and both kinds of copy. A new expected failure has a reader who joined after the backup |
 | ... a write is confirmed only once the disk has room | It expects a fourth write before that, of [the file `used`](two-sides.md#a-lost-or-restored-record) |
 | `end_to_end/test_trial.py`, no file can be unreadable unnoticed | It leaves out `used`, which is empty and never read |
+
+## The last day's second reader
+
+A model that wrote none of them read every change to an existing test, and to `.ci/run`, since `8d9e60bd`.
+
+| Test | As strict? |
+|---|---|
+| `overlay/test_private_networks.py` | Yes. The test that now waits out the grace checks the same mark. A new one pins the threshold from both sides |
+| `gateway/api/test_pdfs.py` | Yes, for the new rule. Dashes are tried in 24 forms, where one was expected to fail |
+| `node/test_sides_file.py`, `cli/test_start_afresh.py` | Yes. A restored copy must also keep its carrier. The fourth write is `used`, and still comes before the confirmation |
+| `end_to_end/test_trial.py` | Yes. Nothing reads `used` |
+| `ledger/test_bulletin.py`, slots move one by one | **In part, on purpose.** They now move in 7.5 minutes, and not 20. So under a tenth may move in 20 s, not 60, and a text's two slots move 160 s apart, not 300. In return all must have moved within two epochs |
+| `routing/test_slots.py`, a new deal | Stricter: it waits 90 s, and not 180 |
+| `gateway/test_undecided.py`, a silent juror's share | Unchanged but for its mark. It passes because [most queries are refused](bugs/one_liar_takes_all_queries.md#silence-costs-the-juror-too), and not because others answer them |
+| `lab/test_checks.py`, `node/test_condition.py`, `node/test_forked.py` | Yes: a mark and a name |
+| `.ci/run` | It runs the same targets, and fails if any does. Real tests lose the chance load of the other stages, simulated tests included, which no assertion relied on |
+
+Four expected failures moved from the known issues to the threat model. Two are about how many prompts colluders read, and two about a shared cache's timing. Both were decided to be limits of the design, and the tests are unchanged.
+Every other entry that left the known issues had its test pass.

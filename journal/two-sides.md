@@ -191,6 +191,26 @@ a laptop that is offline both before and after a holiday would give up entries t
 
 When one of six people's entries leaves, its replacement rests at once, and three readers remain. That is just enough for tool calls, so any further absence refuses them for that week.
 
+### A link's relay stays an entry
+
+The guides had founders join by their own short link, while the threat model warned against one's own relay as an entry. A third tester, also a model, asked whether that matters.
+A link's relay goes on the address side, and where jurors are scarce a gateway keeps the entries that it has. So there the link chooses an entry for good.
+
+| People, each with a relay and a host | 4 | 5 | 6 | 8 | 12 | 40 |
+|---|---|---|---|---|---|---|
+| Entries in use | 1 | 2 | 2 | 2 | 3 | 3 |
+| Gateways that use the sender's relay, after a short link | 100% | 100% | 100% | 100% | 20% | 6% |
+| ... after a join file | 20% | 40% | 36% | 26% | 20% | 6% |
+
+Those are `choice.plan`'s results for 200 secrets. Among six people on real processes, it was 15 of 15 joins by link, and 5 of 15 by file.
+No one node learns more. But one person who runs the middle and the host sees a prompt and its entry. If all members join by their own links, that entry is the asker's at least half of the time, and its address is public.
+
+| Option | Outcome |
+|---|---|
+| Draw the entries as if no link had been dialled | The sender reads nothing for a week either, so five people would have no tool calls in their first (argued) |
+| Leave one's own relay off the address side | A link's word for whose relay it names can be false, and friends gain nothing. Not built |
+| **The guides use a file for one's own gateway** | Friends' links stay a known issue |
+
 ## Scripts
 
 The upgrade answers `deleted_hashes`. `power_cut_makes_a_gateway_doubt_its_record` holds: after a real power cut and an entry's loss, 12 of 12 older

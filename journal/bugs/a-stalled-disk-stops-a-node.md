@@ -38,6 +38,10 @@ event loop:
 for its line, but for 0.05 s at most, and not at all if another is still ahead. Past 1,000 waiting lines, further ones are
 dropped.
 
+**A tester's finding.** The first version used a `ThreadPoolExecutor`, and a tester, a model, showed that it could freeze a node for good. All executors share one lock in `submit`.
+If the garbage collector runs there, and frees something that logs, as asyncio's failed tasks do, the line waits for the lock that its own thread holds. `SimpleQueue.put` may be entered twice, so the log uses that.
+A relay's ledger process still writes its own log directly. It has three lines, all for damage or bugs.
+
 **CI.** Its tests on real processes assume a disk that syncs within a second or two, and ran beside builds and
 conversions that write gigabytes. They now run by themselves, after a `sync`. No test's limit, load or seed changed, but
 they do lose that chance load. CI takes some minutes longer.

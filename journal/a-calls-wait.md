@@ -76,3 +76,16 @@ We tried three rules on these seeds, and chose the last after seeing which tests
 | Any held hearing | The same for steps. But the test of tool calls at nine tenths of the hosts' speed refused 4 of 134, after two trades. Five other seeds refused as many as before |
 | One that would wait over 1.4 s | About the same, but the test's seed had a step of 7.1 s, which had left its home for a host that stalled |
 | A later turn's | Kept. Conversations under way have first claim, and other traffic is unchanged |
+
+### A tester's findings on trades
+
+A tester, which was a model, found that a trade could make a prompt later after all. A hearing is planned as short if a job ahead will read its beginning, as its conversation's last hearing does.
+It then traded places with that very job, and read the whole of it, while the prompts in between were credited with that time. They could be passed a second time. Now only a hearing that is short by itself trades.
+
+| One scheduler, 200 simulated runs of random prompts and more hearings than it can bear | Late prompts, of about 1,350 | Worst, in seconds |
+|---|---|---|
+| No trades | 73 | 4.0 |
+| Trades, where later turns continue a recent hearing | 150 | 5.4 |
+| **Only if short by itself** | 73 | 4.0 |
+
+With unrelated hearings, 104 were late with trades and 110 without, before and after the fix. Every answer was right, and every hearing was graded once. So no promise was at stake, but a late host costs its query another reader.

@@ -37,3 +37,8 @@ We had meant to cure it with an index of the slots' points. But since a host get
 The price is that a prompt with a text which its host lacks now pays for the search, once in those three minutes: up to about 10 ms for the widest text among 3,000 hosts (computed). Such a prompt waits far longer for its text anyway.
 
 **What is left** grows with the published texts, and a member may call any of its listings published. So the worst case is as it was.
+
+### A tester's findings
+
+A tester, which was a model, had two copies of a host follow one scripted ledger: one as above, and one that looks at every text. Texts were listed, replaced, published and widened, hosts left and returned, epochs turned and prompts came.
+In 100 runs of 150 steps, among 7 to 120 hosts, the two never differed in what they pinned, held, lacked or asked others for. The host had a pin in half of those steps. Lapsing and blocked texts were not tried.

@@ -191,4 +191,19 @@ and so again preferred those that were no readers. Strikes are now kept by host,
 | Strikes last for the whole query | 2 | 15, and a test of that overload failed |
 | **They last until the host is heard** | 7 | 9, with the same figures as the first row on ten seeds |
 
-So the gain is small, and could be chance. Four earlier changes to the order of doors had gained nothing. A model read the second row's change for promise 2, and no tester has tried either.
+So the gain is small, and could be chance. Four earlier changes to the order of doors had gained nothing. A model read the second row's change for promise 2.
+
+### A tester's findings on strikes
+
+A tester, which was a model, played 60 simulated clubs of 6 to 12 people, with ten queries each. From one to all of the relays that were no entries passed nothing on, and in two clubs of five a host was paused. Each ran with strikes kept and without.
+
+| Of 600 queries | Each try forgets | Kept, as 625 exchanges found them |
+|---|---|---|
+| An operator on both sides, a wrong answer, or no single ending | 0 | 0 |
+| Failed | 181 | 190 |
+| Paths, and those whose door may know the address | 18,648 and 725 | 17,907 and 782 |
+| A middle saw two of a host's doors | 960 | 856 |
+| One of a query's entries was also its door | 3 | 4 |
+
+So no promise broke, and this load shows no gain. The last row is older than the change. An entry is barred as a door only while it is in use. In one club of twelve, the failures made the gateway change entries in mid-query, and the old one became a door to the same host.
+It could then tie the address to that host by timing, though it sees no text. The threat model said that only of under five relays, and now has this case too.

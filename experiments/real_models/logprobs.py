@@ -61,9 +61,9 @@ def weigh(request, answer, tellers):
     """The evidence if the host had signed what each teller makes of its tokens."""
     spreads, found, distance, add = {}, {name: Evidence() for name in tellers}, odds.distance, Evidence.add
 
-    def each_distance(logits, request, position, token):
+    def each_distance(logits, request, position, token, limits):
         spreads.update(
-            {name: distance(logits, request, position, tell(token)) for name, tell in tellers.items()}
+            {name: distance(logits, request, position, tell(token), limits) for name, tell in tellers.items()}
         )
         return spreads["honest"]
 

@@ -1,7 +1,7 @@
 """Honest logprobs pass whatever was asked, and wrong ones count as a wrong fingerprint does."""
 
 from contextlib import closing
-from math import exp
+from math import exp, log
 
 import numpy as np
 import pytest
@@ -11,10 +11,12 @@ from hearthnet.lab.cheats.llama import TRICKS
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.llama import odds
 from hearthnet.models.odds import MAX_TOP, Odds, to_logprob, to_surprise
+from hearthnet.models.request import Message
 from tests.models.llama.test_crafted_requests import CRAFTED, HARMLESS, STORY, hear
 from tests.models.support import Puller
 
 ASKED = replace(STORY, logprobs=5)
+TOLERANCES = {"margin": 0.8, "spread": 0.76}
 
 
 @pytest.fixture(scope="module")
@@ -51,7 +53,7 @@ def test_they_are_the_logarithms_of_the_softmax_to_three_digits():
         assert told == pytest.approx([true[id], *sorted(true, reverse=True)[:count]], rel=1e-3, abs=1e-6)
         token = Token(id, pieces[id], odds=found)
         assert odds.are_possible(token, replace(ASKED, logprobs=count), pieces)
-        assert odds.error(logits, id, found) == 0
+        assert odds.error(logits, id, found, TOLERANCES) == 0
 
 
 def test_they_are_the_models_own_whatever_shapes_the_draw(driver, llama, story):
@@ -94,11 +96,29 @@ def test_a_host_that_invents_them_for_true_tokens_is_suspended_or_dropped(driver
     assert grade(driver, llama, STORY, plain) is Grade.PASS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It stays within honest machines' noise")
-def test_a_lone_token_whose_logprobs_are_half_a_nat_off_does_not_pass(driver, llama):
+def shifted(driver, llama, nats):
+    """The grade of a lone token whose logprobs are all so much too low."""
     [answer] = driver.answer(llama, [request := replace(ASKED, max_tokens=1)])
-    shifted = replace(answer, tokens=(far_off(answer.tokens[0], nats=0.5),))
-    assert grade(driver, llama, request, shifted) is not Grade.PASS
+    return grade(driver, llama, request, replace(answer, tokens=(far_off(answer.tokens[0], nats),)))
+
+
+def test_a_lone_token_whose_logprobs_are_half_a_nat_off_does_not_pass(driver, llama):
+    assert shifted(driver, llama, 0.5) is not Grade.PASS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It stays within honest machines' noise")
+def test_a_lone_token_whose_logprobs_are_a_tenth_of_a_nat_off_does_not_pass(driver, llama):
+    assert shifted(driver, llama, 0.1) is not Grade.PASS
+
+
+@pytest.mark.parametrize(("chance", "passes"), [(0.9, True), (0.75, False), (0.55, False)])
+def test_a_classifiers_chance_passes_only_as_far_off_as_in_a_near_tie(driver, llama, chance, passes):
+    asked = Message("user", "Name a country."), Message("assistant", "The United States of")
+    request = replace(ASKED, messages=asked, max_tokens=1, temperature=0, logprobs=0)
+    [answer] = driver.answer(llama, [request])
+    assert exp(to_logprob(answer.tokens[0].odds.surprise)) > 0.96
+    told = with_last(answer, Odds(to_surprise(log(chance)), ()))
+    assert grade(driver, llama, request, told) is (Grade.PASS if passes else Grade.DOUBT)
 
 
 def test_odds_that_were_not_asked_for_fail(driver, llama, story):
@@ -108,7 +128,7 @@ def test_odds_that_were_not_asked_for_fail(driver, llama, story):
 def test_leaving_out_the_favourite_is_an_error_though_all_that_is_listed_is_true():
     logits, pieces = np.array([9, 1, 0.5, 0], np.float32), [b""] * 4
     true = odds.odds_of(logits, 1, 3, pieces)
-    assert odds.error(logits, 1, replace(true, top=true.top[1:])) > 2
+    assert odds.error(logits, 1, replace(true, top=true.top[1:]), TOLERANCES) > 2
 
 
 def test_a_second_reading_clears_no_wrong_logprob(driver, engine, llama, story):

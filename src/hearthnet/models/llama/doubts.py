@@ -54,7 +54,7 @@ class Doubts:
         """Take that reading into the evidence, if it passes the token."""
         doubt, request = self._open[0], self._request
         margin = sampler.margin(logits + doubt.shift, request, doubt.position, doubt.token.id)
-        distance = odds.distance(logits, request, doubt.position, doubt.token)
+        distance = odds.distance(logits, request, doubt.position, doubt.token, self._tolerances)
         if self._passes(Sample(doubt.token.id, margin, distance)):
             self._evidence.margins[doubt.index], self._evidence.spreads[doubt.index] = margin, distance
             self._open.popleft()

@@ -1,6 +1,6 @@
 """A token's logprobs, and how far claimed ones are from a juror's own."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import exp, inf, log
 
 import numpy as np
@@ -14,6 +14,8 @@ from hearthnet.models.request import Request
 # An error in a logprob counts as a spread of this share of it, or as the error in the chance if that is more.
 # Honest ones then add next to nothing to a fingerprint's, so tolerances hold. See journal/logprobs.md.
 SPREAD_PER_NAT = 0.25
+# Logits must be off by at least this many nats for each unit by which a chance is.
+_NATS_PER_CHANCE = 4
 
 
 def odds_of(logits: Logits, id: int, count: int, pieces: Sequence[bytes]) -> Odds:
@@ -37,13 +39,15 @@ def are_possible(token: Token, request: Request, pieces: Sequence[bytes]) -> boo
     )
 
 
-def distance(logits: Logits, request: Request, position: int, token: Token) -> float:
+def distance(
+    logits: Logits, request: Request, position: int, token: Token, tolerances: Mapping[str, float]
+) -> float:
     """The spread of all that a host has signed of these logits."""
     own = spread(fingerprint(logits, request, position), token)
-    return max(own, error(logits, token.id, token.odds)) if token.odds else own
+    return max(own, error(logits, token.id, token.odds, tolerances)) if token.odds else own
 
 
-def error(logits: Logits, id: int, odds: Odds) -> float:
+def error(logits: Logits, id: int, odds: Odds, tolerances: Mapping[str, float]) -> float:
     """The worst, as a spread. A token that is left out is claimed to be no likelier than the last listed."""
     total, claims = _total(logits), [(id, odds.surprise), *((each.id, each.surprise) for each in odds.top)]
     pairs = [(to_logprob(surprise), _rounded(logits.item(id) - total)) for id, surprise in claims]
@@ -51,7 +55,10 @@ def error(logits: Logits, id: int, odds: Odds) -> float:
         rest, least = logits.copy(), pairs[-1][0]
         rest[[each.id for each in odds.top]] = -inf
         pairs.append((least, max(least, _rounded(float(rest.max()) - total))))
-    return max(max(SPREAD_PER_NAT * abs(told - own), abs(exp(told) - exp(own))) for told, own in pairs)
+    chance = max(abs(exp(told) - exp(own)) for told, own in pairs)
+    # Further off than in any near tie. That is a doubt, as such a choice of token is, and proves no more.
+    doubt = 1.01 * tolerances["spread"] if _NATS_PER_CHANCE * chance > tolerances["margin"] else 0.0
+    return max(chance, doubt, *(SPREAD_PER_NAT * abs(told - own) for told, own in pairs))
 
 
 def _rounded(logprob: float) -> float:

@@ -187,7 +187,7 @@ class Task:
         allowed = sampler.masked(*self._allowed(row.logits))
         whole = self.evidence.whole
         margin = sampler.margin(allowed, request, position, token.id) if whole else 0.0
-        distance = odds.distance(row.logits, request, position, token)
+        distance = odds.distance(row.logits, request, position, token, self.setting.model.tolerances)
         # Without the grammar, only the host's taking the favourite shows that it was allowed.
         forced = bool(allowed[row.best] == -inf) or not (whole or token.id == row.best)
         steered = self._excusable and (forced or self._is_tippable())

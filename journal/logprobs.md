@@ -84,7 +84,7 @@ The second probe asks for 1 to 23 tokens, since a user's longer answer suspends 
 ## Limits
 
 - **A probe's wording gives it away,** so a cheat can answer it honestly, or stall on the second. That is the limit of any cheat that knows probes.
-- **A one-token answer,** as a classifier asks for, can be about 2 nats off and pass.
+- **A one-token answer,** as a classifier asks for, can be about 2 nats off and pass, [if its chances are within 20 points](#no-more-than-a-near-tie).
 - **Before a gateway has the vocabulary,** a token with 20 candidates takes up to 5.5 KB. A new path can then catch up on only 44 tokens, and past that another host continues the answer.
 - The prompt's logprobs, which lm-eval's multiple choice needs, are still refused.
 
@@ -97,3 +97,27 @@ The tester was a model.
 - **Candidates weren't counted** in the memory that gateways and jurors allow for cases, though each is an object. Now they are.
 - **Probes** asked for none. [Now they do](#probes), and in short answers.
 - **Held:** 48 honest answers of SmolLM2, with 3 to 20 candidates and with stops, penalties or a schema, passed, as did their next turns. Reading found no way to get a token ahead of its text.
+
+## No more than a near tie
+
+Was what passes more than the limit for near ties? It was. A chosen token may be 0.8 nats behind, which moves a chance by 20 points at most. But a chance counted only as a spread, so a lone token's could be off by 35 to 76 points, by the model (computed).
+A classifier's 99% could be told as 50%, and pass even if every answer was audited.
+
+| Honest error in a chance, in points | Tokens | Median | 99th percentile | Most |
+|---|---|---|---|---|
+| SmolLM2-135M, usual | 1,772 | 0.6 | 6 | 12 |
+| SmolLM2-360M, usual and probes | 1,597 | 0.5 and 1.2 | 5 and 6 | 9 |
+| ... short crafted requests | 1,998 | 0.7 | 8 | 22 |
+
+| Option | Outcome |
+|---|---|
+| Count a chance three or four times | The limit would still differ by model. At four, one of 40 honest probes was doubted, and 4 of 40 crafted requests, where 1 had been |
+| **A chance that is off by over a quarter of the margin's tolerance puts its token just beyond the spread's** | Below that nothing changes. Such a token is read again, and if it stands, its answer is doubted |
+
+| Usual answers that pass, with `--seed 9` | Honest | A quarter of a nat low | Half | 1 | 2 |
+|---|---|---|---|---|---|
+| SmolLM2-135M, of 60 | 60 | 34 | 23 | 18 | 15 |
+| Granite 3.3 2B, of 24 | 24 | 8 | 5 | 2 | 1 |
+
+The earlier table, on other seeds, had 99% and 73% for SmolLM2-135M's first two lies. Long answers with such lies can now suspend or drop their host. All 60 honest probes passed too.
+What still passes has no chance off by more than in a near tie, and the threat model states it there. SmolLM3, a model with experts and other machines were not measured.

@@ -284,7 +284,7 @@ A model that wrote neither read these, and did not run them. No assertion change
 
 ## The last leaks
 
-Their author changed these with the rules that they test. All are new in this release.
+Their author changed these with the rules that they test. All are new or changed in this release.
 
 | Test | Change |
 |---|---|
@@ -293,6 +293,10 @@ Their author changed these with the rules that they test. All are new in this re
 | ... three tests of offered keys | They read `offered`, since `keys` now has only the good one |
 | `gateway/api/test_pdfs.py`, three tests that a scan's text is sent | [That rule is gone](documents-and-long-readings.md#scans-are-refused). The four files of one must now be refused |
 | ... a covered scan is not sent | The label that must arrive now has ink. The painted pattern is no longer expected to fail |
+| `ledger/test_bulletin.py`, slots move one by one | They must now have moved after 20 minutes, and not 41. So a tenth may move in 20 s, and not in 60, and a text's two must be 160 s apart, and not 300 |
+| ... the lasting deal depends on later reveals | It has a second case, for a deal in mid-epoch |
+| `routing/test_slots.py`, a text reaches its new slots | It waits two epochs for the move, as in 0.6.0, and not four |
+| `models/llama/test_logprobs.py`, a lone token half a nat off | No longer expected to fail. A tenth of a nat is |
 
 ## A disk for the real tests
 

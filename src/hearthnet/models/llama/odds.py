@@ -56,7 +56,7 @@ def error(logits: Logits, id: int, odds: Odds, tolerances: Mapping[str, float]) 
         rest[[each.id for each in odds.top]] = -inf
         pairs.append((least, max(least, _rounded(float(rest.max()) - total))))
     chance = max(abs(exp(told) - exp(own)) for told, own in pairs)
-    # Further off than in any near tie. That is a doubt, as such a choice of token is, and proves no more.
+    # Further off than in any near tie. So the token is just beyond its tolerance, as such a choice of it is.
     doubt = 1.01 * tolerances["spread"] if _NATS_PER_CHANCE * chance > tolerances["margin"] else 0.0
     return max(chance, doubt, *(SPREAD_PER_NAT * abs(told - own) for told, own in pairs))
 

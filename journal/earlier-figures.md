@@ -169,7 +169,7 @@ To repeat it, run `python experiments/large/run.py one outage --seed 2311`. [One
 
 **Every figure from here on is of 0.3.0 or earlier, and so is each verdict on a target.** Other traffic and the runs on many machines were not repeated for 0.4.0.
 Below, 0.3.0 is `fcb16c3`, 0.2.0 is `8cf4654`, 0.1.0 is `707f28b`, and the baseline is `0dc3ebf`. Runs of other commits name them.
-The [threat model](../docs/threat-model.md#what-colluders-read) has what colluders read in 0.4.0.
+[Another page](bugs/colluders-read-more-than-their-share.md#measured-again-for-070) has what colluders read in 0.4.0.
 
 ## Targets
 
@@ -352,7 +352,7 @@ median speed, on three seeds) gave colluders 13 to 24% of queries among 60 hosts
 hosts at three times the peak's load, at `7e7f439`, they gave 36 to 40%, because honest hosts can't carry that load and
 whoever has more hardware serves the rest.
 
-Of the [threat model's table](../docs/threat-model.md#what-colluders-read), only the two rows of those who just decline
+Of [0.4.0's table](bugs/colluders-read-more-than-their-share.md#measured-again-for-070), only the two rows of those who just decline
 nothing were measured again after [spares went by lot](bugs/a_flash_crowd_piles_up.md).
 
 ## On the way to 0.5.0

@@ -32,7 +32,6 @@ for another bug.
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
-- [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
@@ -103,6 +102,7 @@ for another bug.
 
 ## Fixed
 
+- [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [A resting host is told no secret](a-resting-host-is-told-no-secret.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)

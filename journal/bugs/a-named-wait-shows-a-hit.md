@@ -43,6 +43,8 @@ So a gateway shuns, for a day, only a text that follows a variant of its own und
 | Lists others each hour, and is told each hit | 10.3% | 9.7% |
 | ... counting only trials in which the right guess agrees with what they were told | 10.3% | 1.7% |
 
+At commit `85cfde30`, with `--seed 8101` and 300 trials, the first three rows were 2.7%, 3.7% and 14%. We did not repeat the stricter count of the last.
+
 **Cost.** Whoever used an edited or newly dated system prompt during its predecessor's hour of notice misses the cache for a day, and uploads it as an unlisted text.
 
 **What is left.** The first guess, another each day or restart, and counting against drawn users. `test_a_slot_does_not_show_that_an_undrawn_gateway_has_used_its_text` in `tests/routing/test_text_keys.py` is expected to fail.

@@ -19,3 +19,6 @@ We tried the rule of large networks there, with six plain queries and six tool c
 At twelve that leaves five jurors for the five passes that a held answer needs, so one absence would refuse it. The limit of 30 could probably come down to about 20. That was not tried under faults.
 
 **Tests.** Expected to fail, in `tests/lab/test_known_leaks.py`: `test_an_entry_and_a_reader_cannot_link_a_query_by_its_timing`.
+
+**Measured again for 0.7.0,** in simulation, once each with `--seed 8101` at commit `85cfde30`. In `hearthnet lab run linking`, an entry and a reader colluded on 5.3% of 4,040 queries, and their timing linked 4.4%. One path linked 0.09%.
+There and in `drift`, 40% of users had a colluding entry. 62% had had one after a day, and 78% after a week. The manual had 37, 58 and 74%, from an earlier release and another seed.

@@ -49,3 +49,32 @@ After 0.5.0 we built it: a query asks no new host once so many have been sent it
 
 Against liars it helped: they read 23 to 24% of conversations, and 28% with no cap. But no cap comes near 15%, and even one of three lets three hosts that always decline keep a query from all the others.
 That failed 32 of routing's tests, so we took it out.
+
+## Measured again for 0.7.0
+
+The threat model still had 0.4.0's table, so we simulated commit `85cfde30` on two new seeds. That is before a text's slots were dealt in mid-epoch.
+
+    hearthnet lab routesim --traffic peak --hosts 60 --seed 8101 --cheat CHEAT
+
+Each cell has seeds 8101 and 8102, in percent. The last column is 0.4.0's queries and conversations, on other seeds. Its strategies were only described in words, so the rows match by those.
+
+| `CHEAT` | Queries read | Conversations read | Readers a query | 0.4.0 |
+|---|---|---|---|---|
+| None | 20.0, 23.3 | 24.2, 28.0 | 1.13, 1.13 | 18, 23 |
+| `refuse` | 5.5, 11.9 | 19.5, 30.3 | 1.17, 1.28 | 20 to 22, 45 |
+| `betray` | 7.7, 8.2 | 16.4, 16.9 | 1.26, 1.27 | The same |
+| `betray+frame` | 22.5, 25.6 | 41.9, 45.1 | 1.70, 1.60 | |
+| `greedy+hoard` | 27.3, 20.5 | 29.2, 20.8 | 1.09, 1.10 | 24, 25 |
+| ... `+doors+widen` | 20.6, 22.3 | 23.0, 23.3 | 1.08, 1.09 | 27, 29 |
+| ... `+junk` | 25.3, 25.2 | 26.3, 24.6 | 1.09, 1.08 | 39, 41 |
+| ... `+frame` | 30.0, 24.2 | 31.5, 25.2 | 1.08, 1.10 | |
+| ... `+spoil` | 38.8, 33.5 | 40.8, 33.9 | 1.19, 1.18 | |
+| All of those, with `--load 3` | **61.2, 69.9** | **72.9, 79.8** | 3.80, 4.31 | |
+| `greedy+hoard`, with `--load 3` | 28.4, 35.8 | 29.3, 38.8 | 1.76, 2.22 | 59, 70 |
+
+All queries completed, but for 3% and 8% in the bold row, and 1% on the last row's second seed.
+
+**The old strategies mostly read less, and the new ones win it all back.** False complaints restore what stallers read, and junk that unpins texts restores the overload's figure, and passes it. We first ran only the old ones and `frame` beside `greedy`, which would have halved the manual's worst row.
+Colluders who behave read more than 15% of 1.13 readers gives. We take that for who had the popular texts' slots, which [varies by about 4 points](../readers-and-listed-texts.md), and did not check it.
+
+The manual also said that colluders read half to three quarters of the queries that hedge. We found no run behind that, and took it out.

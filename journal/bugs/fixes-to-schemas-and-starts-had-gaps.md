@@ -1,6 +1,6 @@
 # Six fixes to schemas, the page and starts had gaps
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester, a model, that was asked to break those fixes. The first four came with them, so no release had those. Each fix has a test that failed before it.
 
@@ -19,4 +19,5 @@ The first five scripts hold. In the third, one gateway of four still dialled eve
 A failed start also saved wider `entries` if the old ones were ids and the new were addresses, or the reverse, or if the old ids were the shorter. They are now matched by the folder's checkpoint, or else its genesis.
 Four cases of the last test failed before. The script was not rerun. Settings are saved before anything is dialled, so an id and an address that the folder doesn't list together count as two relays.
 
-**What is left.** `listed_number_in_a_tuple_changes` still fails in part. In an object of over 63 keys, a listed number has one spelling. [Our attempt to write such objects out failed](optional_argument_is_lost_to_the_schemas_order.md). `test_a_listed_number_has_its_spellings_in_an_unusual_object` is expected to fail.
+**The last gap.** `listed_number_in_a_tuple_changes` still failed in part. In an object of over 63 keys, a listed number had one spelling. [Our attempt to write such objects out failed](optional_argument_is_lost_to_the_schemas_order.md).
+Since [masks hold only a value's shape](../masks.md), `test_a_listed_number_has_its_spellings_in_an_unusual_object` is no longer expected to fail.

@@ -97,7 +97,10 @@ Frames used to show that length exactly.
 | Room for the longest drafts in every pass | 16 times the tokens' bytes. So a frame has room for 2.5 times the plain pace, rounded up to a power of two, and the rest waits |
 | Send empty frames until a plain answer would have ended | An agent's next request shows the true end |
 
-**Cost.** At 40 tokens a second a frame has about 1.3 KB, where it had 0.4 (computed). The stand-in doesn't draft, so no benchmark has that. A machine on which drafts gain more than the room allows, as a GPU may, is held to it.
+**On real processes,** OpenAI's client asked two test networks of SmolLM2-135M in turn, on three shared cores. In each of 19 answers, all signed frames had one size, though their contents ran from 93 to 1,504 bytes.
+In three runs, edits were 1.12, 1.04 and 0.97 times as fast as without padding, and prose 1.02, 0.99 and 0.98.
+
+**Cost.** Most of those frames had 1,280 bytes, where they had held 250 to 520 on average. The stand-in doesn't draft, so no benchmark has that. A machine on which drafts gain more than the room allows, as a GPU may, is held to it.
 
 **Left.** An answer that copies still ends sooner, as it must if drafts are to gain anything. Where all guesses give one length, that may tell a little: 20% against 12%, and 27% with other noise.
 A new path's first frame shows how many frames' tokens it catches up on. And with many logprobs, before the gateway has the vocabulary, a beat's tokens can take a second frame.

@@ -94,6 +94,33 @@ Side by side with that, one of eight runs had late endings (4, by up to 0.39 s),
 Frames of one answer wait together only when the gateway is 0.4 s behind, so one check for several would save nothing before then. The ending of an answer of 300 tokens takes 5%, so its passes were left as they are.
 We guess that 0.6 of 0.6.0's CPU in every run needs fewer frames, or a second process. A gateway's clocks still don't count the wait of unread bytes.
 
+## A last search for waste
+
+We profiled `19fa774a` for work that could go with no change of behaviour, among 200 hosts, with prompts of 500 tokens. **That saved 1 to 3%, so the target for the first token is still out of reach.**
+
+At 70 queries a second, 21% of py-spy's 1,946 samples check signatures, 9% seal shares, 5% are the loop's own, and 3% write to clients. The rest is some 13,000 calls a query, and no other function takes 2%.
+
+One line seemed to take 2.2%, though it only lists three entries. That was probably one pause of the garbage collector, and led to the one real find. Each HTTP request left 97 objects that referred to each other, with its prompt and answer, until a collection.
+The test against that asked the core directly, and so missed the HTTP side.
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| Let go of a request when its reply ends | In 1,080 queries, collections took 62 ms and not 152, which is 0.6% of the CPU. The full one afterwards took 27 ms and not 210. The peak fell from 129 to 103 MiB | Yes |
+| At each frame, look whether the host was away before removing that note | 0.6 µs a frame and not 1.7, with warm caches. It had 2.2% of the samples at 30 a second | Yes |
+| Don't copy the transcript's hash at each frame, since a bad frame ends the attempt | 0.6 µs a frame with warm caches, and 0.9% of those samples. It is six lines shorter | Yes |
+| Work out `worth_keeping` only at the last frame | Under 0.2 µs a frame, or 0.04% of a query | No |
+| Set a stream's timer again only when it fires | It would fire at every second frame, which costs more than cancelling it (argued) | No |
+
+For the whole, both versions ran side by side on one core of a crowded machine, each with 35 queries a second for 40 s. Every answer was right.
+
+| Seed | 2 | 3 | 4 |
+|---|---|---|---|
+| CPU, ms a query: before, after | 12.62, 12.24 | 12.66, 12.51 | 13.19, 12.81 |
+| Peak MiB | 139, 110 | 139, 110 | 139, 111 |
+
+Two copies of one version differed by 1.3% in such a run, so it can't resolve each change. In two runs at lower rates the first alone saved 0 and 0.8%, and the other two together 1.6 and 1.1%.
+Three seeded histories, with a cheat and two crashes, were the same before and after. What is left is a cost for each of about 20 frames and 20 to 40 events, so only fewer of those would gain much.
+
 ## Memory
 
 `experiments/memory.py` sent `333b9eb0` 200,000 new prompts in 21 minutes, through all four APIs, with new system prompts, tools and programs. Its folder stayed at 0.1 MiB.

@@ -1,12 +1,14 @@
 """A query stays open until its client has the ending. The front is real, over a whole simulated network."""
 
 import asyncio
+import gc
 import http.client
 import json
 import socket
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -107,6 +109,20 @@ def test_a_slow_reader_is_not_shown_a_disproved_answer_as_complete(scene, monkey
     text, ended = scene.read()
     assert not ended and '"finish_reason":"' not in text
     assert "answer_disproved" in text or at == "closing"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("path", ["chat/completions", "messages"])
+def test_a_delivered_answer_and_its_prompt_are_freed_without_the_collector(scene, path, stream):
+    gc.disable()
+    try:
+        scene.send(path, stream=stream, messages=HELLO)
+        scene.until(State.COMPLETED, scene.queries[0])
+        assert scene.read()[1]
+        query = weakref.ref(scene.queries.pop())
+        wait_for(lambda: scene.run(1) or query() is None, 10, "the query to be freed")
+    finally:
+        gc.enable()
 
 
 def test_an_ending_that_is_half_sent_at_the_deadline_is_not_finished(scene, monkeypatch):

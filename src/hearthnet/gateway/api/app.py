@@ -4,7 +4,7 @@ import asyncio
 import math
 import re
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from functools import partial
 from math import inf
@@ -269,7 +269,7 @@ class _Api:
         with self._programs.naming(http, reply.parsed.request) as client:
             options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
             exchange = HttpExchange(http, reply)
-            with ExitStack() as asked:
+            with closing(exchange.answer), ExitStack() as asked:
                 for made, (answer, prompt) in enumerate(zip(exchange.answer, outlines, strict=True)):
                     request = structs.replace(answer.request, model=name)
                     try:

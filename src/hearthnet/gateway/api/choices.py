@@ -36,6 +36,12 @@ class Choices(list[Collector]):
         # Without it: return self.ending
         return self.ending if all(ready) else self.failure
 
+    def close(self) -> None:
+        """All of its queries have ended."""
+        self._wake = lambda: None
+        for each in self:
+            each.close()
+
     def _on_ending(self) -> None:
         failures = (each.ending for each in self if isinstance(each.ending, Failure))
         self.failure = self.failure or next(failures, None)

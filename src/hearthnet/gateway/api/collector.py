@@ -102,6 +102,11 @@ class Collector:
         self.ending = failure
         self._end()
 
+    def close(self) -> None:
+        """Its query has ended. These refer back to it, and would keep the text until a collection."""
+        self.query = None
+        self._wake = self._end = lambda: None
+
     def _add(self, thought: str, text: str) -> None:
         if self._parsed.warming:
             return

@@ -58,7 +58,8 @@ class Health:
 
     def heard(self, peer: bytes) -> None:
         """It is not away, though it may go on resting for having been so."""
-        self._away.pop(peer, None)
+        if peer in self._away:  # Each frame asks, and a look costs far less than this cache's `pop`.
+            self._away.pop(peer, None)
 
     def unheard(self) -> list[bytes]:
         """The peers that were lately away, and have said nothing since. Some are due for another try."""

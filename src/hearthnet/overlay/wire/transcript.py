@@ -43,11 +43,6 @@ class RunningTranscript:
         self._state.update(encoded)
         return len(encoded)
 
-    def fork(self) -> "RunningTranscript":
-        twin = object.__new__(RunningTranscript)
-        twin._state = self._state.copy()
-        return twin
-
     def statement(self, prompt_tokens: int, finish: Finish | None, marked: bool) -> bytes:
         facts = prompt_tokens << 8 | marked << 7 | (finish or 0)
         return b"hearthnet frame" + self._state.digest() + u64(facts)

@@ -156,3 +156,8 @@ With a third of the seats restarted and 15% lying, a block may need most of thos
 `miniature` returned after 8.1 s, and 151 seats without load [after 9](#seats-on-capped-uplinks). So the next test is that power cut with 151 seats and the gateways' reconnecting, on relays that are not short of CPU.
 
 The other failed check counts queries that don't complete outside outages: 8,134 of 1.9 million. Of those, 7,191 lacked a lease and 937 a jury. We take them for the late return's, and did not date each.
+
+## The return from a power cut
+
+**The question.** Where did those 24.7 s go? With no cost for CPU, 300 simulated relays, of which 114 lose power and 45 lie, serve again 6 to 10 s after they start. Twelve real ones with 1,600 gateways take 8.7.
+Neither shows the late blocks, and 151 real seats at the peak's two thirds of a core each don't fit one machine. So `return` has the peak's committee and machines, with fewer nodes and a fifth of the load, and we trace each seat through three power cuts. It takes 296 cores for about ten minutes.

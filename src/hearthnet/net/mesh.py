@@ -28,7 +28,8 @@ class Mesh:
         self._addresses_of = addresses_of
         self._handler = handler
         self._links: dict[bytes, Link] = {}
-        self._dialling: set[Link] = set()
+        self._dialling: dict[Link, float] = {}
+        """Since when."""
         self._down: dict[bytes, tuple[int, float]] = {}
         """How many dials in a row have failed, and when the next may begin."""
         self._troubles = Troubles()
@@ -69,7 +70,8 @@ class Mesh:
             self._dial(relay, address)
 
     def _dial(self, relay: bytes, address: str) -> Link:
-        self._dialling.add(link := self._runtime.dial(address, relay, self._key, self._handler))
+        link = self._runtime.dial(address, relay, self._key, self._handler)
+        self._dialling[link] = self._runtime.now()
         return link
 
     def unreachable(self, relay: bytes) -> bool:
@@ -84,17 +86,19 @@ class Mesh:
         if link := self.link(relay):
             link.send(message)
 
-    def opened(self, link: Link) -> None:
-        """The newest link wins: a relay that dials again has lost the old one, though we may not know."""
+    def opened(self, link: Link) -> float:
+        """The newest link wins: a relay that dials again has lost the old one, though we may not know.
+
+        Returns since when messages may have waited for this one.
+        """
         assert link.peer
-        self._dialling.discard(link)
         self._down.pop(link.peer, None)
         self._links[link.peer] = link
         self._troubles.clear()
+        return self._dialling.pop(link, self._runtime.now())
 
     def closed(self, link: Link) -> None:
-        failed = link in self._dialling
-        self._dialling.discard(link)
+        failed = self._dialling.pop(link, None) is not None
         if link.peer and self._links.get(link.peer) is link:
             del self._links[link.peer]
             if failed:

@@ -110,7 +110,7 @@ class Lane:
             link.close()
         # One that we dialled while it was unlisted keeps this link if it joins again.
         elif self.mesh.dialled(link) or self.ledger.roster.is_relay(link.peer):
-            self.mesh.opened(link)
+            self.ledger.link_up(link.peer, self.mesh.opened(link))
             self._relays.add(link.peer, link)
         else:
             self._strangers.add(subscriber(link.address), link)

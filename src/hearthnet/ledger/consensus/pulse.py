@@ -4,6 +4,7 @@ Heartbeats pass through no leader, so no one can censor them. They decide whom a
 tell an operator how close the ledger is to halting. By them seats also agree on a date.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -86,6 +87,10 @@ class Pulse:
             del self._heard[relay]
             self._beats.pop(relay, None)
             self._lost.discard(relay)
+        return self.stamped(self._chain.seat_of, wait)
+
+    def stamped(self, seats: Iterable[bytes], wait: float) -> dict[bytes, Heartbeat]:
+        """A heartbeat of this moment for each of these."""
         head = self._chain.head
         beat = Heartbeat(
             head.height,
@@ -97,7 +102,7 @@ class Pulse:
         )
         return {
             seat: replace(beat, lag=self._beats[seat].lag) if seat in self._beats else beat
-            for seat in self._chain.seat_of
+            for seat in seats
             if seat != self._own
         }
 

@@ -93,6 +93,11 @@ class Simplex:
     def is_notarized(self, view: int) -> bool:
         return (view, Kind.NOTARIZE) in self._certificates
 
+    def is_abandoned(self) -> bool:
+        """Whether so many seats have given the current view up that the rest can't finalize it."""
+        given_up = len(self._tallies.get((self.view, Kind.NULLIFY), ()))
+        return len(self.committee.keys) - given_up < self.committee.quorum
+
     def is_bound_to(self, head: bytes) -> bool:
         """Whether the height is decided for this head, or it is the one that leaders must propose again."""
         newest = self.finalization or self._notarization

@@ -1,0 +1,58 @@
+"""Whole relays in a simulated world: the ledger wastes no time once over a third of its seats start again."""
+
+import pytest
+
+from hearthnet.lab.network import Network
+from hearthnet.ledger.consensus.member import VIEW_SECONDS
+
+
+def after_a_cut(seed, delay=0.025):
+    """The last four of ten to lead were down for 30 s, and three have just started. Returns their ids too."""
+    network = Network(seed, relays=10).start()
+    network.world.delay = lambda sender, receiver: delay
+    network.world.run(20)
+    chain = next(iter(network.relays.values())).ledger.chain
+    network.world.run_until(lambda height=chain.head.height: chain.head.height > height, 5)
+    *returning, dead = [chain.seats[seat].id for seat in chain.leaders()][-4:]
+    for relay in (*returning, dead):
+        network.machines[relay].crash()
+    network.world.run(30)
+    for relay in returning:
+        network.restart(relay)
+    del network.relays[dead]
+    return network, returning
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_heartbeats_that_waited_for_their_links_show_neither_slow_links_nor_a_wrong_clock(seed):
+    network, returning = after_a_cut(seed)
+    network.world.run(0.01)
+    for relay in returning:
+        network.machines[relay].pause()  # They have dialled, and get no CPU for the handshakes.
+    network.world.run(2.5)
+    for relay in returning:
+        network.machines[relay].resume()
+    network.world.run(0.3)
+    for _ in range(60):
+        ledgers = [relay.ledger for relay in network.relays.values()]
+        assert [(each.voter.pulse.delay(), each.obstacle()) for each in ledgers] == [(0, None)] * 9
+        network.world.run(0.25)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_returning_seats_do_not_wait_out_a_view_that_the_others_have_given_up(seed):
+    network, returning = after_a_cut(seed)
+    ledgers = [network.relays[relay].ledger for relay in returning]
+    assert network.world.run_until(lambda: any(it.member and it.member.core.voting for it in ledgers), 10)
+    core = next(each.member.core for each in ledgers if each.member.core.voting)
+    view = core.view
+    assert network.world.run_until(lambda: core.view > view or core.finalization, VIEW_SECONDS / 2)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_second_block_after_a_halt_has_every_relays_nonce_though_a_round_outlasts_its_interval(seed):
+    network, _ = after_a_cut(seed, delay=0.125)
+    ledgers = [relay.ledger for relay in network.relays.values()]
+    halted = max(each.height for each in ledgers)
+    assert network.world.run_until(lambda: min(each.height for each in ledgers) >= halted + 2, 15)
+    assert all(each.leased() for each in ledgers)

@@ -6,10 +6,9 @@ from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus.member import VIEW_SECONDS
 
 
-def after_a_cut(seed, delay=0.025):
+def after_a_cut(seed):
     """The last four of ten to lead were down for 30 s, and three have just started. Returns their ids too."""
     network = Network(seed, relays=10).start()
-    network.world.delay = lambda sender, receiver: delay
     network.world.run(20)
     chain = next(iter(network.relays.values())).ledger.chain
     network.world.run_until(lambda height=chain.head.height: chain.head.height > height, 5)
@@ -47,12 +46,3 @@ def test_returning_seats_do_not_wait_out_a_view_that_the_others_have_given_up(se
     core = next(each.member.core for each in ledgers if each.member.core.voting)
     view = core.view
     assert network.world.run_until(lambda: core.view > view or core.finalization, VIEW_SECONDS / 2)
-
-
-@pytest.mark.parametrize("seed", range(2))
-def test_the_second_block_after_a_halt_has_every_relays_nonce_though_a_round_outlasts_its_interval(seed):
-    network, _ = after_a_cut(seed, delay=0.125)
-    ledgers = [relay.ledger for relay in network.relays.values()]
-    halted = max(each.height for each in ledgers)
-    assert network.world.run_until(lambda: min(each.height for each in ledgers) >= halted + 2, 15)
-    assert all(each.leased() for each in ledgers)

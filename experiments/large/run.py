@@ -12,6 +12,7 @@ command again after a power cut. A part that has a load writes `done` at its end
 """
 
 import argparse
+import compileall
 import json
 import os
 import signal
@@ -25,6 +26,7 @@ from contextlib import ExitStack, suppress
 from itertools import pairwise
 from pathlib import Path
 
+import hearthnet
 from hearthnet.lab.bench.live import APART
 from hearthnet.lab.bench.report import phases, samples_of, summary
 from hearthnet.lab.history import History
@@ -103,6 +105,9 @@ def part(stack):
     if args.machines:
         words += ["--machines", args.machines, "--machine", args.machine, "--founded", args.founded]
         words += [f"--place={role}={its[0]}-{its[-1]}" for role, its in layout().items()]
+    if not net.exists():
+        # An installed package has its bytecode. Without it, six relays on four cores start 3 s later.
+        compileall.compile_dir(Path(hearthnet.__file__).parent, quiet=2)
     (net / "devnet.json").unlink(missing_ok=True)
     devnet = start(stack, [*words, "--dir", net, "--watch", args.out / "watch"], args.out / "devnet.log")
     wait((net / "devnet.json").exists, [devnet])

@@ -161,3 +161,8 @@ The other failed check counts queries that don't complete outside outages: 8,134
 
 **The question.** Where did those 24.7 s go? With no cost for CPU, 300 simulated relays, of which 114 lose power and 45 lie, serve again 6 to 10 s after they start. Twelve real ones with 1,600 gateways take 8.7.
 Neither shows the late blocks, and 151 real seats at the peak's two thirds of a core each don't fit one machine. So `return` has the peak's committee and machines, with fewer nodes and a fifth of the load, and we trace each seat through three power cuts. It takes 296 cores for about ten minutes.
+
+## The peak again
+
+**The question.** With seats that are no longer misled by their first heartbeats, gateways that walk their rosters less, and compiled bytecode, is service back within 15 s at full size, and is the redraw's minute as quick as calm?
+Smaller runs have a fifth of the load and no redraw. So this is `peak` on its 118 machines, with the same faults and a fresh seed, after `miniature` had passed every check on one machine.

@@ -124,3 +124,9 @@ def test_the_command_names_the_seed_that_shows_a_mutant_and_fails_if_none_does(c
 def test_a_story_refuses_an_option_that_it_cannot_take(command, capsys, option, error):
     assert command("days", "--with", option)
     assert error in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("story", catalog.STORIES)
+def test_the_command_knows_the_options_of_every_story(command, capsys, story):
+    assert command(story, "--with", "no_such=1")
+    assert "its options are" in capsys.readouterr().err

@@ -8,8 +8,9 @@ import traceback
 from collections.abc import Callable, Generator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from inspect import signature
 from pathlib import Path
-from typing import Any, get_type_hints
+from typing import Any
 
 import msgspec
 
@@ -129,8 +130,8 @@ def _job(args: argparse.Namespace, seed: int, mutant: str | None) -> Job:
     if not _is_story(args):
         return partial(simulate, _scenario(args, seed))
     name = catalog.ledger_story(seed, mutant) if args.scenario == "ledger" else args.scenario
-    kinds, given = get_type_hints(catalog.STORIES[name], include_extras=True), {}
-    del kinds["seed"], kinds["return"]
+    taken = signature(catalog.STORIES[name], eval_str=True).parameters
+    kinds, given = {key: each.annotation for key, each in taken.items() if key != "seed"}, {}
     if args.scene or dict(args.changes).keys() - kinds.keys():
         raise SetupError(f"{name} has no scenes, and its options are: {', '.join(kinds) or 'none'}")
     for key, value in args.changes:

@@ -421,7 +421,7 @@ class Roster:
                         self._new_tags += (change.tag,)
                     self.bulletin[change.tag] = change
                 case Dealt(seed):
-                    self.bulletin = seeded(self.bulletin.values(), self.epoch.number + 1, seed)
+                    self.bulletin = seeded(self.bulletin.values(), self.epoch.number + 1, seed, moving=True)
                 case EpochSet(epoch, oldest):
                     if epoch.number != self.epoch.number:
                         self.bulletin = carried_into(epoch, self.bulletin.values())

@@ -20,7 +20,7 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [Private networks](private-networks.md) | The cell `PROOF`, the message 9, the order `Privacy` and the transaction `AddKey`. An outlook's digest of the models covers the gate. Links and join files gain `secret` | The changes `Gate` and `KeyHeld`, which names a relay, and `RosterImage.gate`. A genesis may have version 2. A folder gains `secrets` |
 | [Logprobs](logprobs.md) | `Request.logprobs`, and `Token.odds`, which frames carry only if they are asked for. Such an answer ends at 800 KB | Nothing |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape and no pattern, a number may break off, and a request that quotes an argument's closing tag has only the common form of call | Nothing |
-| [Slots by load](slots-by-load.md) | A later turn has `Placement.drawn` too | The change `Dealt`. A slot's moment to move follows from `Listing.deal` and the epoch |
+| [Slots by load](slots-by-load.md) | A later turn has `Placement.drawn` too | The change `Dealt`, and `Listing.moving`. A slot's moment to move follows from the epoch |
 | [Upgrades by vote](upgrades-by-vote.md) | The order `UpgradeTo`, the transaction `Prepared` and the change `Upgrade`. A refused handshake names the relay's release, and `Outlook.models` covers upgrades | `Node.prepared`, `Account.prepared` and `RosterImage.upgrade`. A folder gains `programs` and `release` |
 | [Blocks in pieces](blocks-in-pieces.md) | `Proposal` has a `Parcel` in place of its block, and `Piece` is new. A request's third and later shares come from the same, general code | Nothing |
 | [The roster at ten times](the-roster-at-ten-times.md) | `Heads.packed`, `Handovers.ahead`, deflated `Parts`, and numbers in `Inquiry.heard`. `AVOID` names only changes | A block's changes may hold `Grown`, a short form of a widening |

@@ -75,6 +75,26 @@ Five real hosts then went from SmolLM2-135M to 360M, in one run. Each restarted 
 the vote. In another, `memory_gb` left no room for the new model, and a host that was looked at stayed and said why. A
 read-only `config.toml` was not run. By the code, the host stays, since it can't save the setting.
 
+## A newcomer's walk
+
+Another reader, also a model, followed the rewritten manual at `278a3f0b` without seeing the source. On one machine it ran
+the demo and the official client, founded a private network of six, and added a seventh's host and relay. It shut a
+user's link out, and joined by a new one. Then it voted SmolLM2-135M in, and got an audited answer from an eighth's host.
+All of that worked. Of the known issues' remedies, `start-afresh` and `trusted_jurors` worked too.
+
+| Where the manual misled it | What changed |
+|---|---|
+| Naming other `entries`, a listed remedy, stopped all queries. The error advised `start-afresh`, which shows the address to a reader, and no page said how to empty the setting | The guide warns, and gives the undo. The message is a [known issue](../docs/known-issues.md#for-users-your-entries) |
+| "Give the batch an API key of its own" gets a 401 once `api_key` is set | The remedy says so |
+| A trusted juror whose owner ran an entry made every tool call fail | The guide's row says so |
+| It thought that one invitation would do for a host and a relay | The guides say that it admits one node |
+| Promise 2's summary said that no one learns who asked. Its section left out two keys, a restored folder and `start-afresh` | The summary says "no one party", and the section names them |
+| "Unchecked" means one thing in promise 5, and another in the user guide. "Verified", "suspended", "dropped" and the deadline were not explained on that page | Each is explained there |
+| "Member" and "resting" have several meanings | The glossary gives them |
+
+A founder who joined by a file still drew their own relay as an entry. That is [meant](two-sides.md#a-links-relay-stays-an-entry):
+a file only makes it no likelier than another. Recovery, upgrades, `expel`, proxies and the chat page were not tried.
+
 ## Left as it is
 
 - **Every user needs a new link after a leak,** and a restart. Anything that handed them one would hand it to the leak too.

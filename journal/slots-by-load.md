@@ -142,6 +142,24 @@ It lasts 11 minutes on average, against 15 there and 25 before (computed). If a 
 
 A text's first two slots now move at least 2.8 minutes apart, and not 7. The run at full size had the slower move. We also weighed ending each text's move two epochs after its own listing. That needs a stored time, and helps little where many texts were listed at once.
 
+### A tester's findings on the earlier seed
+
+The tester was a model that had not written it.
+
+**Stored blocks of 0.5.0 replayed to another bulletin.** A turn gave its seed only to entries that had none, so as to spare those that `Dealt` had reached. But 0.5.0 listed every text with a first seed, and replaced it at the deal.
+Of 150 blocks that 0.5.0's own code wrote, 92 left other seeds than they had then. A node that replayed a deal would have differed from one whose snapshot came after it, and an author's chosen slots would have lasted for good. The scripts that record a release list no text, and no test saw it.
+`Listing.moving` now says what was inferred, and none of the 150 differs. We weighed marking a dealt seed by its length, which saves a byte an entry and hides the rule.
+
+| What held | How we know |
+|---|---|
+| 0.6.0's blocks replay alike | 150 that its code wrote, before the fix and after |
+| Its folders resume | 4 real relays and 7 hosts listed six texts on 0.6.0, were killed, and listed nine more on this code, through nine kills of relays. All four stores ended with one bulletin, and all 15 texts were hits |
+| Every node gives a text one seed, in time | 12 simulated runs of 7 relays, of which 2 lie, with clocks up to 1.5 s off, and 60 power cuts near a deal. Nodes leapt to a snapshot 153 times, 39 of them while slots moved. A new test adds recoveries |
+| New slots fetch a published text before they move | No test failed without that, and now one does |
+
+**Left, by reading.** Colluders who lead the last k blocks before a deal can choose among about 2^k seeds, as at an epoch's end. And the seed is only as unforeseeable as the leaders before it are honest:
+75 blocks come first by default, but three in an epoch of 20 s, and one if a halt begins just after the turn and ends within that epoch.
+
 ## A stranger who watches the ledger
 
 **Open, and older than this release.** In one trial of 0.6.0's own rule, a stranger claimed the lot every 36 s, which earned nothing. A drawn user's first turn then brought a wish within a second, at both times that we tried.

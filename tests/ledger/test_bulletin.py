@@ -221,6 +221,24 @@ def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_change
     assert seed(b"one") != seed(b"another")
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_text_gets_one_seed_in_time_whatever_halts_recoveries_and_snapshots_come(seed):
+    rig, lot, seeds = Rig(epoch_seconds=60.0), random.Random(seed), {}
+    for _ in range(120):
+        wish = asking(rig, f"h{lot.randrange(8)}", Wish(lot.randbytes(4), TEXT))
+        rig.block(wish, *map(rig.renewal, rig.present), seconds=lot.choice((2, 2, 2, 2, 2, 2, 13, 70)))
+        if lot.random() < 0.05:
+            rig.apply(rig.book.plan_recovery((), rig.time))
+        if lot.random() < 0.2:
+            rig.book.restore(*rig.book.dump())
+        assert rig.roster.bulletin == rig.follower.bulletin
+        for entry in rig.roster.bulletin.values():
+            left = entry.deal - rig.roster.epoch.number
+            assert (left == 1 or not entry.moving) and bool(entry.seed) == (entry.moving or left < 1)
+            assert not entry.seed or seeds.setdefault(entry.tag, entry.seed) == entry.seed
+    assert len(set(seeds.values())) > 3
+
+
 def test_slots_that_are_dealt_anew_move_one_by_one_and_their_hosts_know_them_throughout():
     rig, tags = Rig(hosts=40, epoch_seconds=600.0), [number.to_bytes(4) for number in range(200)]
     rig.block(*(asking(rig, f"h{n}", *(Wish(tag, TEXT) for tag in tags[n::40])) for n in range(40)))

@@ -116,6 +116,23 @@ def test_a_text_reaches_its_new_or_empty_slots_with_no_prompts_help(fault, monke
     assert hits(network) > 512
 
 
+def test_a_published_text_reaches_its_new_slots_as_it_gets_its_seed_before_they_move(monkeypatch):
+    monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
+    network = declared(epoch_seconds=80.0, gateways=1)
+    ledger = network.gateway.ledger
+    (tag,) = ledger.roster.bulletin
+
+    def holders():
+        return {name for name, host in network.hosts.items() if host.texts.hand_on(Copy(tag, bytes(32)))}
+
+    before = holders()
+    assert network.world.run_until(lambda: ledger.roster.bulletin[tag].moving, 100)
+    network.world.run(6)
+    ready = holders()
+    assert network.world.run_until(lambda: not ledger.roster.bulletin[tag].moving, 80)
+    assert slots_of(network) - before and slots_of(network) <= ready
+
+
 def pool_of(members, uninvited=0):
     return Pool([host_record(n, "m", 2500, member=n < members) for n in range(members + uninvited)])
 

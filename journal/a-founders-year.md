@@ -84,7 +84,7 @@ All of that worked. Of the known issues' remedies, `start-afresh` and `trusted_j
 
 | Where the manual misled it | What changed |
 |---|---|
-| Naming other `entries`, a listed remedy, stopped all queries. The error advised `start-afresh`, which shows the address to a reader, and no page said how to empty the setting | The guide warns, and gives the undo. The message is a [known issue](../docs/known-issues.md#for-users-your-entries) |
+| Naming other `entries`, a listed remedy, stopped all queries. The error advised `start-afresh`, which shows the address to a reader, and no page said how to empty the setting | The guide warns, and gives the undo. The message now names the setting |
 | "Give the batch an API key of its own" gets a 401 once `api_key` is set | The remedy says so |
 | A trusted juror whose owner ran an entry made every tool call fail | The guide's row says so |
 | It thought that one invitation would do for a host and a relay | The guides say that it admits one node |

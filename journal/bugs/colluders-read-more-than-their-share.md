@@ -78,3 +78,15 @@ All queries completed, but for 3% and 8% in the bold row, and 1% on the last row
 Colluders who behave read more than 15% of 1.13 readers gives. We take that for who had the popular texts' slots, which [varies by about 4 points](../readers-and-listed-texts.md), and did not check it.
 
 The manual also said that colluders read half to three quarters of the queries that hedge. We found no run behind that, and took it out.
+
+### Beside 0.6.0
+
+We then simulated 0.6.0 and `278a3f0b` on the same four seeds, 8101 to 8104. "Worst" is every strategy that each has, so only 0.7.0's includes false complaints.
+
+| Queries read, % | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Colluders who behave | 18.8, 21.0, 24.5, 14.6 | 20.0, 23.3, 19.6, 17.6 |
+| Worst | 39.5, 37.4, 28.0, 42.8 | 38.8, 33.5, 37.4, 43.5 |
+| Worst, with `--load 3` | 57.5, 66.8, 58.3, 55.3 | **61.2, 69.9, 60.8, 60.1** |
+
+At the usual load the difference is within the noise. **In an overload, colluders read 3 to 5 points more than under 0.6.0, on every seed.**

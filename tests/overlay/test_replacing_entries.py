@@ -268,3 +268,13 @@ def test_a_full_disk_stops_no_query_even_after_a_restart():
     club.machine.store.full = True
     club.serves().network.restart(club.name)
     club.wait(DAY).serves()
+
+
+def test_a_gateway_whose_named_entries_have_read_says_to_empty_the_setting_which_restores_it():
+    club = Club().start()
+    others = [relay.id.hex() for relay in club.entries._order if not club.entries.knows_address(relay)]
+    for club.options in {"entries": others}, {}:
+        club.network.restart(club.name)
+        club.world.run(30)
+        assert ("empty the setting `entries`" in club.network.gateway.trouble) == bool(club.options)
+    club.serves()

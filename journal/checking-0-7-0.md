@@ -6,8 +6,9 @@ new rule can undo a fix that no test of its own covers.
 A tester, a model that wrote none of those rules, ran the scripts of earlier bugs and new random scenarios. Whatever
 failed ran again on 0.6.0, commit `25a1af8b`. The first half ran on `a0de1d08`, and the rest on `677656a7`. Up to 17
 scripts shared 11 cores, so their timings mean little. The scripts are not in the repository.
+[All of them ran again](#the-scripts-at-the-end) at the end of the release.
 
-## The scripts
+## The scripts, early in the release
 
 | Result | Scripts |
 |---|---|
@@ -24,7 +25,7 @@ The two regressions:
 - [A whole call came with `length`](bugs/one_call_is_asked_for_and_two_are_written.md), since no mask ends an answer after
   a text argument. That is fixed.
 - [One lying juror writes every answer among five people](bugs/one_liar_takes_all_queries.md), since their second entry
-  leaves two jurors. That is open. Its test had passed all along, on a seed in which the liar reads nothing.
+  leaves two jurors. The gateway now refuses queries instead. Its test had passed all along, on a seed in which the liar reads nothing.
 
 The rest, by name:
 
@@ -77,3 +78,88 @@ no trend:
 | Slowest return in seconds, `a0de1d08` | 16.5 | 15.7 | 13.8 | 11.0 | 8.8 | |
 
 Each version is late on two of the five.
+
+## The scripts, at the end
+
+Another tester, also a model, ran all 226 scripts and eight saved scenarios on `8d9e60bd`. That includes those that need
+Granite, 0.2.0 or another Python. Eleven at a time shared eight cores, and the run took an hour. **It showed no
+regression,** but [three scripts fail in some runs](#three-that-fail-in-some-runs), and one of them may have got worse.
+
+| Result | Scripts and scenarios |
+|---|---|
+| Held as they were | 203 |
+| Held in an adapted copy | 28 |
+| Failed in some runs | 3 |
+| Stopped before their check, even when adapted | 0 |
+
+Twenty more commits had changed the source by `59470ad9`, so 170 of the quicker ones ran again on that. Two of the three
+unsteady ones were among them, and failed. One adapted set-up stopped, since it copied a gateway's key without its sides, which a gateway now notices. It
+held once mended, and so did all the others.
+
+### Three that fail in some runs
+
+Each is a [known issue](../docs/known-issues.md#refusals-and-delays). The repeats ran in turn with 0.6.0 or beside it,
+on cores that other scripts used too. Every run is listed.
+
+| Script, and what it asks | 0.6.0 | `8d9e60bd` | `59470ad9` |
+|---|---|---|---|
+| `tool_calls_stay_slow_after_overload`: a median of at most 15 s | 17.1, 18.1 | 14.7, 14.9, 26.7 | 27.9, 19.5, 18.0 |
+| `starved_relays_starve_their_ledger`: no query of 1,625 refused for want of a lease | 0, 0, 0, 0, 0 | 56, 30, 0, 0, 0, 0 | |
+| `deadline_missed_in_burst`: no answer of 60 late | 59, 59, 0 | 0, 0, 0, 0 | 0 |
+| ... and some of those complete | 1, 1, 1 | 0, 0, 3, 2 | 0 |
+| ... and some of 1,000 short ones | 0, 6, 0 | 0, 77, 77, 77 | 71 |
+
+- **Tool calls** wait behind the overload's backlog on both versions. Each figure is the median of only 18 calls, so
+  these runs can't rank the versions.
+- **Starved relays** failed only on 0.7.0 here, but [0.5.0 failed two runs of
+  three](bugs/starved_relays_starve_their_ledger.md). We suspected that coded blocks cost more CPU. They don't: side by
+  side, 30 idle relays took 0.313 and 0.252 of a core, and 0.317 and 0.256 on 0.6.0. Either is more than the script's
+  fifth of a core. Under its load they made 9 to 19 blocks of 30, against 13 to 22. We can't rule out a small loss.
+- **The burst** is never late now. The gateway ends queries early for that, so on busy cores none may complete.
+
+### What was adapted
+
+Each copy keeps its load and limits, unless its row says otherwise. These met a rule of this release:
+
+| Rule | Script | The copy |
+|---|---|---|
+| [No reader becomes a carrier early](two-sides.md) | `changed_entries_carry_what_they_read` | Doesn't wait for the gateway to be ready. All ten turns are refused as `no_relays` |
+| | `damaged_store_lets_an_entry_read` | Has no standby, so the carriers are named in `entries`. The setting goes at the restart |
+| | `new_completion_is_refused_as_no_entry` | Adds six people with only a relay, who can stand by. Any refusal fails it |
+| An operator changes sides only after a week | `cut_off_answer_hides_its_reader` | Demands that the host of an entry that has left gets none of 80 conversations |
+| Five people have two entries | `power_cut_makes_a_gateway_doubt_its_record` | Switches one of them off. Any refusal fails it |
+| | `choosy_cheat_outlives_five_people` | Picks a cheat who runs no entry, and so can write |
+| Refuse, and don't weaken a check | `one_liar_takes_all_queries` | Picks such a liar. Refusals take seconds, so after one it asks 16 at a time. The liar wrote none of the last 100, which were all refused as `no_jury`. Service resumed once it was expelled |
+| [Every recovery needs a witness](witnesses.md) | `join_erases_the_last_copies` | Starts the hosts after the recovery |
+| | `restart_in_a_closed_network_loses_findings` | Recovers with `--witnesses 1`, and kills the gateway, which could file its case again |
+
+These met an earlier release's rule:
+
+| Rule | Script | The copy |
+|---|---|---|
+| Restarted relays wait for witnesses | `slow_start_answers_the_roll_without_its_votes` | Starts two hosts that have not seen the ban |
+| | `leap_keeps_verdicts_of_a_lost_branch` | Restores six hosts with the relays. Only the gateway returns, since the seventh host would rightly stop the ledger |
+| No tree gets a third of the seats | `short_link_keeps_relays_down_after_a_power_cut`, `returning_relay_asks_the_dead_for_its_snapshot` | Exempts the founder first |
+| Only listed texts are shared | `audits_ignore_private_cache` | Has the stranger list its guesses with `public`. None of 22 left the cache |
+| Linking one's conversations is a choice | `own_system_prompt_is_read_for_every_chat`, `system_prompt_before_a_document_is_not_cached` | Sets `cache` to `own`. Both fail by default |
+| A request keeps its meaning, or is refused by name | `one_picture_ends_a_conversation_for_good` | Asks for that refusal, where the original asks for an answer |
+
+In the rest, only the set-up was out of date:
+
+| Script | The copy |
+|---|---|
+| `held_text_never_expires`, `salt_outlives_conversation`, `responses_silent_while_thinking`, `founders_fork_from_genesis`, `follow_up_waits_for_every_verdict_ever_given` | Uses today's names and arguments |
+| `system_prompt_reaches_the_bulletin` | Likewise. It fails if the user lists the text, so its check works |
+| `entry_without_echo_wedges_gateway` | Follows its path through a middle, and checks that the fault was met |
+| `dead_entries_are_kept` | Finds the six entries from the gateway's key, since only three are linked. It is served after 6 s |
+| `abstainers_leave_a_cheat_no_jury` | Takes the verdict as proof that jurors judged, since junk now counts as a gross error |
+| `jurors_who_cannot_judge_are_counted` | Gives hosts 1 GB. With 0.3 it got no audited answer |
+| `one_busy_reply_of_the_hub_stops_a_host` | Gives its six other hosts an empty cache of models |
+
+The last of those stopped twice before its check, after 180 s. Its other hosts found this machine's copy of the model,
+and seven self-tests then shared busy cores. 0.6.0 got through in 134 s. The difference may be the low priority at which
+models now run, but we didn't test that. The copy takes 37 s.
+
+**Not checked.** We ran no `--control`, and took no fix out to see a copy fail. A script that held as it was may check
+less than it once did. `deleted_hashes` still finds a deleted value in SQLite's log, but it tests the store alone, and
+gateways [no longer keep hashes](two-sides.md).

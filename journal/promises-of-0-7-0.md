@@ -10,6 +10,8 @@ Four lesser checks [did](#what-broke), and a fifth in a rehearsal. Each has also
 
 **In a [third record](#the-third-record), none broke:** 31,981 queries on `5852cb0a`, and 12,422 on `5a85d836`, which has one statement more. Lesser checks did.
 
+**A [fourth record](#the-fourth-record) had 9 late endings in a run on starved cores, and none in two more:** 33,730 queries, on `425ede9a` and `278a3f0b`. The other promises held in all three.
+
 ## The runs
 
 The load, faults and checks are those of the script `every_promise`, which [judged 0.6.0](checking-the-fixes.md#records-against-every-promise), with its limits unchanged.
@@ -236,7 +238,7 @@ The upgrade was to a build whose handshake, messages and store differ. All hones
 | Nothing is refused 15 s after a fault | 3 of 845, as `overloaded`, sent 15 to 18 s after a flood of all gateways | It looks like the known backlog. The same three break the check of 99.9% |
 | 98% of next turns stay at their host | 8 of 177, around floods | Not traced, as in both earlier records |
 | A node stays under 150 MB | The flooded gateway had 154 | [Known](bugs/a-flooded-gateway-keeps-its-memory.md) |
-| A stranger hits no private prompt's system message | 2 of 293 reported cached tokens | Probably their own earlier tries. One was a continued answer, at other hosts than the private prompt's. The other had 256, where a real hit has 704, **but it was at the same host, and we didn't prove the cause.** 18 more at the same host had none. Of 2,858 prompts that no one else had sent, 9 also reported some |
+| A stranger hits no private prompt's system message | 2 of 293 reported cached tokens | Probably their own earlier tries. One was a continued answer, at other hosts than the private prompt's. The other had 256, where a real hit has 704, but it was at the same host, and we didn't prove the cause. [The fourth record](#a-strangers-hit-is-its-own) traced such hits. 18 more at the same host had none. Of 2,858 prompts that no one else had sent, 9 also reported some |
 | A quarter is sampled in a host's first five minutes | 160 of 966, and 157 of 917 | Our mistake: those records begin about 90 s after the founding. Counted from that, 142 of 636 and 133 of 619 are within the same limit |
 | No problem shows 30 s after all faults | 637 samples | They fell between the vote and the switch, when `upgrade` is shown as the manual says |
 | None of `wide`'s is wrong | 1 | A cheat's junk, which ended as `answer_disproved`. A failure names no host, so that script can't excuse it |
@@ -251,3 +253,95 @@ On `5a85d836`, 80 fresh scenarios of `hearthnet lab run random`, with seeds 4100
 - Real models, logprobs, PDFs, trusted jurors, a rollback, a recovery, an expulsion, and a comparison with 0.6.0.
 - What is inside links, and so which relays kept routes and complaints meet. No run had a staller.
 - On `5a85d836`: overloads, the upgrade, and power cuts that lose unsynced writes.
+
+## The fourth record
+
+A fourth model, which wrote none of the code, put the earlier scripts into one that plays eight networks in under 15 minutes on eight cores. It kept their loads and limits, but for the corrections below.
+The seed now fixes a list of faults, so that each record has every kind. It added what the third left out: logprobs in four APIs, a staller, a trusted juror, a rollback and a recovery.
+
+| Network | Faults |
+|---|---|
+| 10 relays, 14 hosts, of which one swaps and one invents logprobs | 7: halts, all hosts or jurors lost, a split, entries killed, all restarted |
+| 16 relays with one Byzantine, 16 hosts with a cheat and a staller, epochs of 40 s | 16, two at once: kills, pauses, cuts, and old, empty, damaged or full disks |
+| 10 relays, 14 hosts | 4 overloads |
+| Private, with 10 relays, 14 hosts of which three only judge, and a cheat | 4, around three further votes for `private` |
+| 7 relays, 9 hosts, a cheat | Every relay is rolled back to before its ban. Then three are lost for good, and the founders recover |
+| A club of six, where a fourth gateway names a trusted juror | 10: a person, that juror, a gateway or the majority lost |
+| 4 relays, with 9 hosts and with 6 | 10 power cuts under load and 6 at a new verdict, all losing unsynced writes |
+
+It ran three times, on a machine with a load average of 43 to 90.
+
+| Seed | Commit | Queries, and `wide`'s | The recorder's worst lag | Result |
+|---|---|---|---|---|
+| 7401 | `8d9e60bd` | 14,003 and 1,815 | 4.1 s | **9 late endings,** on [starved cores](#the-starved-run). The overloads and the recovery ran out of time |
+| 7402 | `425ede9a` | 14,407 and 1,808 | 1.2 s | No promise broke. The overloads ran out of time |
+| 7403 | `278a3f0b` | 19,323 and 2,038 | 0.75 s | No promise broke |
+
+The counts leave out runs that were cut short. We judged what there was of seed 7402's overloads: none of 2,592 was late, and 12 of 74 short deadlines ended early in a flood, on two cores.
+
+| Promise | Would break it | Cases in 7402 and 7403 | Broke | In 7401 |
+|---|---|---|---|---|
+| 1. One ending, in time | No single, explicit ending from a live gateway | 31,327 | 0 | 0 of 12,036 |
+| | It is over 0.25 s late | 31,327 | 0 | **9** of 12,036 |
+| | It completes late | 25,077 | 0 | **1** of 9,738, which is one of those nine |
+| | An honest host's answer differs from the reference | 25,010, of which 434 were continued | 0 | 0 of 9,695 |
+| | Honest logprobs differ from the model's | 1,331, of which 12 were continued | 0 | 0 of 667 |
+| | One of `wide`'s is late, unreadable, or complete and wrong | 3,846 | 0 | 0 of 1,815 |
+| 2. No one sees both | An operator is dialled by a club's gateway, and has its prompts | 8 gateways | 0 | 0 of 4 |
+| | Users' text is in a folder, a page or a relay's memory | 263 nodes | 0 | 0 of 102 |
+| 3. One order | A node's verdicts aren't the start of the one order | 3,877 listings | 0 | 0 of 1,536 |
+| | Nodes disagree on a block | 73,778 samples | 0 | 0 of 28,513 |
+| | A power cut loses a verdict | 32 | 0 | 0 of 16 |
+| 4. Bans hold | A host answers 30 s after its ban | 14,523 answers | 0 | 0 of 6,548 |
+| 5. Refused, never unchecked | A query is served with no fresh head, no host or no jurors | 3,068, 515 and 274 | 0 | 0 of 1,082, 334 and 50 |
+| | A held answer completes without a pass | 3,384 | 0 | 0 of 1,205 |
+| | A tool call is shown while its trusted juror is off | 52 | 0 | 0 of 46 |
+| Cheats are dropped, and no honest host is punished | | 10 cheats, 120 honest hosts | 0 | 0 of 4 and 45 |
+| A private network | A gateway is served with no link, or an old one a minute after a vote | 762 and 703 | 0 | 0 of 509 and 475 |
+| A host that only judges writes nothing | | 5,203 answers | 0 | 0 of 3,163 |
+
+In seeds 7402 and 7403, service returned 6.5 to 11.1 s after a power cut under load, and an old link's last answer ended 10 to 22 s after a vote.
+
+### The starved run
+
+We ran simulations and tests beside seed 7401 at idle priority, and wrongly thought that they would give way. But that kernel shares CPU equally among sessions, whatever their processes' priority.
+So some 120 nodes had only a part of their cores. Nine queries ended late, by up to 3.4 s, and one of those was a slow reader's, which the recorder itself held up. The others were all `deadline_exceeded`, with deadlines under 5 s.
+Around the two latest, that gateway took over a second for `/status`, or gave none. All fit the [known issue](../docs/known-issues.md) of a gateway that is short of CPU, though we didn't prove that of each, and it was later than we had seen. Eight lesser checks broke too, mostly of speed.
+Before the next seed, we lowered the priority of the simulations' sessions, and changed nothing for this in the product or the limits.
+
+### What broke in the fourth
+
+| Check | Cases in 7402 and 7403 | What we know |
+|---|---|---|
+| An outage's refusal names its cause | 9 of 2,989, as `overloaded` or `no_jury`, in the first 10 s of a split or a club's halt | [Known](#an-outage-begins-as-an-overload) |
+| A stranger hits no private prompt | 3 of 165 | [Their own earlier tries](#a-strangers-hit-is-its-own) |
+| One who is shut out is told to get a link | 7 of 1,033, which got `no_secret_yet` just after a vote | The check was wrong: the manual gives that code until a founder's node has made the secret. It now allows that for 15 s |
+| No partial text of `wide`'s is wrong | 1 of 31 | Junk that ended as `answer_disproved`, as that network's cheat was dropped |
+
+We corrected two more checks. The share of early samples now counts from the founding, as the third record advised.
+And in seed 7401 a member's gateway was told four times to get a link, when a vote carried while both its relay and its host were off. The manual says so, and the check now leaves out that case alone. No second reader has checked these three.
+
+### A stranger's hit is its own
+
+The third record could not explain a stranger's 256 cached tokens, at the host that had just read the same prompt in private. That is no leak.
+A busy host that declines a prompt reads it anyway when it is idle, under the query's own salt. If the query returns, what was read counts as a hit.
+
+- **On real processes,** we fetched the steps of every new prompt that had a hit, in all three seeds. There were 5 of 793 strangers' requests, and 21 of 4,363 prompts that nobody had sent before: 0.6% and 0.5%.
+  All 26 had been declined, and were answered by a host that they had been sent to before. None had a hit on its first try. The old query's steps are lost, so we can't show the same of it.
+- **In simulation,** we played each world twice. The private prompt was the stranger's in one, and another of that length in the other. In 750 pairs, 125 at the same host, the stranger's steps had the same times to the last digit, and no hit.
+- **`tests/routing/test_strangers.py`** makes such a hit at the same host, and demands the same hit and times in both worlds. It fails if all prompts share a salt.
+
+### Three changes that nobody had tested
+
+| Change | Result |
+|---|---|
+| [A hearing trades places](a-calls-wait.md#a-testers-findings-on-trades) | It could make a prompt late. Fixed in `425ede9a` |
+| [A query remembers its failed doors](keeping-routes.md#a-testers-findings-on-strikes) | No promise broke. The threat model lacked one older case |
+| [A host looks only at texts that it holds or could fetch](finding-ones-slots.md#a-testers-findings) | It acts as before |
+
+The same tester ran [400 random scenarios](checking-0-7-0.md#four-hundred-more).
+
+### What the fourth leaves out
+
+- Real models, PDFs, an upgrade, an expulsion, waivers, proxies, and a comparison with 0.6.0.
+- What is inside links, the brief's speed and scale, and anything that takes over a quarter of an hour.

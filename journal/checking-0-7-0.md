@@ -54,10 +54,14 @@ The rest, by name:
 | From 7400000, with `shared_operators` | 44 | 7400023 |
 | From 7500000 | 17 | 7500004 and 7500010 |
 
-**Two are not traced.** Seed 7500004 breaks `completions` on both versions with one refusal behind a home link. Now
-three more of 310 queries fail in calm, the first a tool call that runs out its deadline. Seed 7500010 has one
-`answer_disproved`, which 0.6.0 lacks. It falls while the fuzzer runs among cheats, as in [three known
-seeds](bugs/leads-not-followed.md#followed-and-no-bug).
+A later tester traced two of them:
+
+- **Seed 7500004** breaks `completions` on both versions, since [its slow jurors are full](bugs/slow-jurors-fill-up-first.md).
+  Two of its five honest hosts read 1,000 tokens a second, and are busy all the time on both. About 130 held hearings
+  wait over 20 s on each. On `677656a7` three of 310 queries fail in calm, on `8d9e60bd` two, and on 0.6.0 none.
+- **Seed 7500010** has one `answer_disproved` on `677656a7`, and passes on `8d9e60bd`. A cheat that was being fuzzed
+  signed a token with the right text and the id 2^32 - 1. Jurors rightly failed it, as in [three known
+  seeds](bugs/leads-not-followed.md#followed-and-no-bug).
 
 **Seed 7400023** breaks `outages_refuse`, which 0.6.0 keeps, but the refusals are true. Full disks and colluders halted
 the ledger. Block 49 came at 100.5 s, block 50 at 119.5 s, and block 51 at 135.5 s. Block 50 left gateways without a
@@ -78,6 +82,23 @@ no trend:
 | Slowest return in seconds, `a0de1d08` | 16.5 | 15.7 | 13.8 | 11.0 | 8.8 | |
 
 Each version is late on two of the five.
+
+### Four hundred more
+
+Another tester, also a model, ran seeds 5100001 to 5100400 on `8d9e60bd`, at 48 s of CPU each. They had 461,157 queries.
+**No check of an ending, an answer, a verdict, a ban or a refusal broke.** We didn't set `shared_operators`, so `private_views` was not tried.
+Six broke `completions` or `service_returns`, all for lack of room. We logged why their queries failed, and hosts' busy time or the gateway's uploads.
+
+| Seed | `8d9e60bd` | 0.6.0 | Cause |
+|---|---|---|---|
+| 5100087 | 1 of 253 lost, and service returns after 17.2 s | 11 of 691 lost | [Full jurors](bugs/slow-jurors-fill-up-first.md), after two gateways wake |
+| 5100118 | 13 of 712 lost | 12 of 712 | Full jurors |
+| 5100185 | Service returns after 16.6 s | 16.8 s, and 1 of 170 lost | Full jurors, after a batch |
+| 5100285 | 7 of 580 lost | 14 of 581 | Full jurors |
+| 5100394 | 1 of 233 lost, and service returns after 16.4 s | **Passes** | Full jurors, after two gateways wake. Both versions then refuse tool calls: 17 in 15 s now, and 11 in 7 s before |
+| 5100273 | 4 of 177 lost | **Passes** | A full home link, as in seed 7011. On both versions hearings take 72 to 97 of its 125 KB/s, and it has just stalled for 5 s |
+
+In the first five, the slowest hosts are busy all the time, while the fastest mostly have room. We ran only these six on 0.6.0, so we don't know how many of the others it fails.
 
 ## The scripts, at the end
 

@@ -326,8 +326,17 @@ A model that wrote none of them read every change to an existing test, and to `.
 | `ledger/test_bulletin.py`, slots move one by one | **In part, on purpose.** They now move in 7.5 minutes, and not 20. So under a tenth may move in 20 s, not 60, and a text's two slots move 160 s apart, not 300. In return all must have moved within two epochs |
 | `routing/test_slots.py`, a new deal | Stricter: it waits 90 s, and not 180 |
 | `gateway/test_undecided.py`, a silent juror's share | Unchanged but for its mark. It passes because [most queries are refused](bugs/one_liar_takes_all_queries.md#silence-costs-the-juror-too), and not because others answer them |
+| `models/llama/test_logprobs.py` | Stricter: half a nat must no longer pass |
 | `lab/test_checks.py`, `node/test_condition.py`, `node/test_forked.py` | Yes: a mark and a name |
 | `.ci/run` | It runs the same targets, and fails if any does. Real tests lose the chance load of the other stages, simulated tests included, which no assertion relied on |
 
-Four expected failures moved from the known issues to the threat model. Two are about how many prompts colluders read, and two about a shared cache's timing. Both were decided to be limits of the design, and the tests are unchanged.
+Six expected failures moved from the known issues to the threat model, under limits that the design had already accepted:
+
+| Limit | Tests | Agreed? |
+|---|---|---|
+| How many prompts colluders read | Two, unchanged | Yes |
+| ... on a night when most hosts only judge | One, unchanged | Yes, but it is a choice: [closing such nights](volunteers-who-stay.md#a-floor-on-writers) would end it |
+| What a shared cache's timing shows | Two, unchanged | Yes |
+| Near ties | Logprobs a tenth of a nat off. Half a nat is now caught | Yes. In 48 honest answers of SmolLM2-135M to odd prompts, the new doubt stood at none of 2,494 tokens |
+
 Every other entry that left the known issues had its test pass.

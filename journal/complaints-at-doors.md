@@ -148,15 +148,56 @@ Colluders who decline nothing, hide demand and lie as doors still read more than
 
 ## What honest networks pay
 
-[The timing beside 0.6.0](timing-0-7-0.md) found an honest, aged network's p99 worse than before, so we ran that case with complaints switched off. These are **measured** on 80 real hosts, once each, on six or seven cores a network.
-The runs took two rounds, and other work shared some cores of the first. No answer failed or was wrong.
+**Complaints add about 0.14 s to an honest network's p99. A free rate of complaints removes that, on the seeds that we chose it on, but [is not in the product](#why-the-free-rate-stayed-out).**
 
-| Seeds 9501 to 9503 | p99, s | Prefill, s a query | Audits, likewise |
+[The timing beside 0.6.0](timing-0-7-0.md) found an honest, aged network's p99 worse than before. Single runs on seeds 9501 to 9503 had 0.94, 0.93 and 1.17 s with complaints, and 0.84, 0.86 and 1.06 without.
+So we **measured** `8d9e60bd` and variants of it on real processes: the main job with 90 s timed, about 4,800 queries a network, and five networks side by side on 32 cores. No answer in these tables failed or was wrong.
+Seeds 9601 and 9602 are left out, since other tenants took a sixth of the machine. There the load lagged by a second, and two networks refused 0.6 and 0.7% of queries. **We chose the free rate on these seeds,** and tried it on no others.
+
+| p99, s | `peak`: 9603, 9605, 9607, 9610, 9609 | `peak-ram`: 9604, 9606, 9608 | Shares refused as late, `peak` |
 |---|---|---|---|
-| `46e39e62`, before complaints | 0.88, 0.81, 1.21 | 0.145, 0.142, 0.180 | 0.025, 0.021, 0.021 |
-| `5a85d836` | 0.94, 0.93, 1.17 | 0.153, 0.158, 0.189 | 0.035, 0.034, 0.030 |
-| ... with no complaint sent | 0.84, 0.86, 1.06 | 0.154, 0.144, 0.165 | 0.034, 0.031, 0.030 |
+| No complaint sent | 0.96, 0.94, 1.16, 1.03, 0.95 | 0.70, 0.72, 0.65 | 0 |
+| The product's rule | 1.04, 1.08, 1.39, 1.28, 0.94 | 0.81, 0.65, 0.76 | 885 to 1,851 |
+| None after a prompt decline | 1.00, 1.14, 1.36, 1.17, 0.95 | 0.69, 0.67, 0.75 | 404 to 905 |
+| No query passes a late slot for a host without its text | 0.96, 1.01, 1.45, 0.96 | | 671 to 1,669 |
+| **8% of a host's shares are free** | **0.86, 0.91, 1.22, 0.97** | | 0 to 175 |
+| 20% are free | 0.90, 0.86, 1.20, 1.20 | | 0 to 1 |
 
-**So complaints probably cost honest networks about 0.1 s.** That is so on all three seeds, but each p99 rests on 27 queries, and the same code and seed gave 1.18 and 0.94 s on two machines.
-Our guess is that doors call a slow or full honest host late, and then turn away even the prompts whose text it has pinned. The routing simulator showed no such cost.
-Audits also take more model time than before, with complaints or without, and we don't know why.
+**The cause was the limit.** An honest `peak` network sends 100 to 180 complaints in such a run, for 1 to 2% of its queries. About two fifths follow a first turn's decline for a queue, two fifths an evicted conversation's decline, and an eighth a silent host.
+The median host often has none at a door, so two made a host late. About a third of all refusals were then for lateness.
+
+Among 15% stallers, on seeds 9611 and 9612:
+
+| | p99, s | Conversations that they read, % | Cache hits, % | Prefill, s a query |
+|---|---|---|---|---|
+| The product's rule | 1.98, **5.54** | 4, 8 | 88, **74** | 0.139, **0.277** |
+| No query passes a late slot for a host without its text | 1.69, 1.46 | 4, 4 | 92, 92 | 0.114, 0.112 |
+| **8% are free** | 1.85, 1.15 | 4, 4 | 92, 92 | 0.120, 0.116 |
+| 20% are free | 2.24, 1.60 | 11, 9 | 90, 92 | 0.161, 0.136 |
+
+- **The run of 5.54 s looks like a spiral.** Doors refused 1,439 shares that had no other slot to go to, against 229 with the free rate. Half of the slowest queries waited in hosts' queues, and conversations' homes earned 230 complaints, against 18.
+  So late slots probably sent their texts to hosts that lacked them, which were then late too. The free rate makes that harder to start. The second row would end it, and is the next thing to try beside the free rate. We did not run the two together.
+- **What it gives away.** A host may now stall 8% of its queries unmarked, where twice the median was about 3%. Junk shares for all of a door's hosts raise that limit, as false complaints of all already did. We wrote neither cheat anew.
+- **Wrong guesses.** We blamed the passing of slots that have the text. That is at most a part, since without it honest hosts were called late as often. We also blamed honest declines, but the third of complaints that remained cost almost as much.
+- **Audits did not get dearer.** Three runs of `46e39e62` had 0.021 to 0.025 s a query, and six later ones 0.030 to 0.035. But these 50 networks had 0.020 to 0.040, and one seed alone 0.021 to 0.038.
+  Only one query in forty is audited, and a few long prompts make most of that time. 0.6.0's own runs have 0.017 to 0.034.
+
+### Why the free rate stayed out
+
+With it, a fault test failed: service didn't return within 15 s of an overload by many light users, on that test's seed 1. That is an open bug on other seeds, so we ran 24, in simulation:
+
+| Rule | Seeds that don't recover | Recover |
+|---|---|---|
+| The product's | 3, 5, 10, 15, 16, 17, 18, 21, 22, 24 | 14 |
+| 8% are free | 1, 5, 6, 10, 15, 16, 19, 20, 23, 24 | 14 |
+
+So the rule does no harm there that we can measure, and the bug follows two overloads in five, where one in four was listed. We proposed to replace the test with one that demands 14 of the 24.
+A second reader, a model, refused. The old test is noisy, but it asserts what is promised, and the new one would change both its seed and its limit.
+Trying other rates until seed 1 passed would have been the same thing in disguise. The reader also noted that junk for half of a door's hosts would raise what stallers are forgiven.
+
+The rule is `experiments/forgive-honest-complaints.patch`. Once the backlog's bug is fixed, it is the cheapest gain that we know of for the main job.
+
+### In an overload, false complaints let colluders read more
+
+At three times the load, with every other strategy, colluders read 46, 55, 54 and 49% of queries without false complaints, and 60, 70, 61 and 62% with them. Those are simulated on seeds 8101 to 8104, with the free rate.
+Without that rate, false complaints gave about the same, and [0.6.0 had 55 to 67%](bugs/colluders-read-more-than-their-share.md#beside-060). So complaints cost more than speed. Whether to have them at all is an open question.

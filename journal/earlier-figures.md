@@ -21,6 +21,29 @@ answer was complete and right.
 
 [The journal](cost-of-the-fixes.md) has the other figures of those runs, and what they leave out.
 
+## 0.7.0's first run on 118 machines
+
+One run of `df1e2b76` on seed 7502, by [the manual's method](../docs/performance.md#the-peak-on-118-machines), but probably without compiled bytecode. Service returned 24.7 s after the power cut.
+
+| Stretch | Complete and right | Median | p99 | The load's lag, p99 |
+|---|---|---|---|---|
+| Minutes 2 and 3, while the first cheats are caught | 99.94% | 0.37 | 2.12 | 0.10 |
+| All after that, but for the two outages, 15 s before each and 30 s after | 99.991% | 0.39 | **2.60** | 0.36 |
+| ... up to the first outage | 99.98% | 0.38 | 2.08 | 0.11 |
+| ... the 30 s around an epoch's turn | 99.99% | 0.39 | 2.21 | 0.22 |
+| ... the 30 s after a machine of relays is destroyed | 99.98% | 0.39 | 2.14 | 0.10 |
+| ... the minute after the next turn, which redraws every aged text's slots | 99.995% | 0.43 | **3.80** | 1.37 |
+| ... the next 3.5 minutes, while the slots move | 99.997% | 0.40 | 2.56 | 0.35 |
+| A site with 500 hosts and 30 relays is cut off for 40 s: other users, until 30 s after | 99.99% | 0.61 | 6.15 | 1.88 |
+| From 30 to 95 s after that heal, all users | 99.99% | 0.41 | 2.53 | 0.25 |
+| A third of the relays lose power for 30 s | Refused, once leases lapse | | | |
+| From 30 to 60 s after they are started again | 99.99% | 0.40 | 5.17 | 0.83 |
+
+No query ended twice or late, and every wrong answer was a cheat's. Verdicts had one order and survived, bans held within
+11 s, and no honest host was punished. Two checks failed: the late return, and the share of queries that complete outside
+outages. The run doesn't check privacy. Cache hits were 81%, and colluders read 10% of conversations. [The
+journal](where-the-time-goes.md#the-whole-peak-df1e2b76) has it by phase.
+
 ## 0.5.0 on 118 machines
 
 One run of `f977e748` on seed 7405, by [the manual's method](../docs/performance.md#the-peak-on-118-machines). Its faults came four to five minutes later, so the second turn fell between its outages.

@@ -142,7 +142,7 @@ Is p99 1.0 s outside the outages, are 99.99% of queries right, and is service ba
 and we think that we have [removed its cause](finding-ones-slots.md#only-texts-that-it-holds-or-could-fetch). One machine carries a sixth of the load, so this is `peak` on its 118 machines. Its faults now come before the second turn, so that the redraw has a minute of its own.
 
 **The answer** is one run of `df1e2b76` on seed 7502, for 339 core-hours, after `miniature` had passed every check on one machine. The promises that it checks held, and 99.991% of queries were right.
-p99 was 2.6 s, and service returned after 24.7 s, so both miss, and both are worse than 0.5.0's. [The manual](../docs/performance.md#the-peak-on-118-machines) has the stretches, and [another page](where-the-time-goes.md#the-whole-peak-df1e2b76) the phases.
+p99 was 2.6 s, and service returned after 24.7 s, so both miss, and both are worse than 0.5.0's. [The earlier figures](earlier-figures.md#070s-first-run-on-118-machines) have the stretches, and [another page](where-the-time-goes.md#the-whole-peak-df1e2b76) the phases.
 
 | Seconds from the command that starts 108 relays again | 0.5.0 | Now |
 |---|---|---|
@@ -151,7 +151,7 @@ p99 was 2.6 s, and service returned after 24.7 s, so both miss, and both are wor
 | Most queries are served | | 20 |
 | The check finds service back | 15.2 | **24.7** |
 
-**We have not traced the late block.** A restarted seat logged after 9 and 11 s that it couldn't vote, since its clock seemed 2 to 3 s ahead of the committee's. It says that too when it is short of CPU, and the busiest of the other relays' machines were at 94 to 98% around the restart.
+**We had not traced the late block,** and [some of these guesses were wrong](returning-from-a-power-cut.md). A restarted seat logged after 9 and 11 s that it couldn't vote, since its clock seemed 2 to 3 s ahead of the committee's. It says that too when it is short of CPU, and the busiest of the other relays' machines were at 94 to 98% around the restart.
 With a third of the seats restarted and 15% lying, a block may need most of those seats. After the block, two relays said for up to 2 s that too few hosts had answered the ledger, and 937 queries were refused as `no_jury`.
 `miniature` returned after 8.1 s, and 151 seats without load [after 9](#seats-on-capped-uplinks). So the next test is that power cut with 151 seats and the gateways' reconnecting, on relays that are not short of CPU.
 
@@ -162,7 +162,30 @@ The other failed check counts queries that don't complete outside outages: 8,134
 **The question.** Where did those 24.7 s go? With no cost for CPU, 300 simulated relays, of which 114 lose power and 45 lie, serve again 6 to 10 s after they start. Twelve real ones with 1,600 gateways take 8.7.
 Neither shows the late blocks, and 151 real seats at the peak's two thirds of a core each don't fit one machine. So `return` has the peak's committee and machines, with fewer nodes and a fifth of the load, and we trace each seat through three power cuts. It takes 296 cores for about ten minutes.
 
+**The answer** is on [its own page](returning-from-a-power-cut.md): 19 to 20 s without compiled bytecode, and 13 to 16 with it.
+
 ## The peak again
 
 **The question.** With seats that are no longer misled by their first heartbeats, gateways that walk their rosters less, and compiled bytecode, is service back within 15 s at full size, and is the redraw's minute as quick as calm?
 Smaller runs have a fifth of the load and no redraw. So this is `peak` on its 118 machines, with the same faults and a fresh seed, after `miniature` had passed every check on one machine.
+
+**The answer is no to both,** from one run of `636cd961` on seed 7603, for 330 core-hours. [The manual](../docs/performance.md#the-peak-on-118-machines) has the stretches.
+The runs differ in seed, machines, bytecode and three hours of other changes, so no column shows one change's gain.
+
+| | `df1e2b76` | `636cd961` |
+|---|---|---|
+| Seconds from the restart to the first three blocks | 16.0, 20.8, 21.3 | 11.5, 12.3, 15.8 |
+| ... until the check finds service back | 24.7 | **18.4** |
+| Restarted relays that warned of their clocks | Some | None of 108 |
+| p99 outside the outages, and up to the first | 2.60, 2.08 | **2.23**, 1.92 |
+| p99 in the redraw's minute, and the load's lag | 3.80, 1.37 | **2.81**, 0.49 |
+| ... and the slowest 1%'s detours, and their paths | 1.66, 1.65 | 1.32, 0.89 |
+| The median machine of gateways in calm, % busy | 43 | 34 |
+| Queries that failed outside outages, by the check, apart from cheats' | 8,134 | 22 |
+
+**The third block took 3.5 s, and we don't know why,** since this run had no trace. The four longer gaps that we read in the traced runs each had a lying leader. The last query to be refused was sent before 16 s.
+
+**One query ended 0.74 s late, which breaks promise 1.** Its deadline of 60 s fell 20 s after the restart, when all 122 gateways of its process were catching up at once, and that process ran up to 3.7 s behind.
+It is [the known fault of a gateway that is very short of CPU](#the-outage-among-480-hosts). The first run had a longer lag there, and no late query.
+
+**One heavy user had a bad minute and a half.** It sent 26 to 37 queries a second, and after second 860, 548 of them waited over 8 s. Its gateway had its own process, and its machine's other users had one such wait. We did not trace it.

@@ -2,6 +2,8 @@
 
 **Problem.** In [the peak](large-runs.md#the-peak-of-070), service returned 24.7 s after a third of the relays were started again, where 15 are allowed. Restarted seats said that their clocks were 2 to 3 s off.
 
+**Result.** [A second peak](large-runs.md#the-peak-again) returned after 18.4 s, which still misses.
+
 **How we looked.** Neither a simulation of 300 relays nor twelve real ones [showed it](large-runs.md#the-return-from-a-power-cut). So we ran `experiments/large/return.toml` on 54 machines, with each seat's steps logged and its stack sampled.
 That is 204 relays at six to four cores, 2,000 hosts, 18,000 gateways and 400 queries a second, with three cuts in a run. The three runs took 104 core-hours. The tracing took some CPU too.
 
@@ -34,7 +36,7 @@ One relay with cores of its own calls the roll after 1.2 s (`experiments/scale/o
 
 **A heartbeat that waited for its link is sent again when the link opens.** A seat stamps its first heartbeats as it starts, and they then wait up to seconds for handshakes. Its peers sent that wait back as part of the round trip.
 So for up to a minute, nearly every restarted seat took all its links for 0.3 to 1.6 s slow. It then doubled or tripled its timeouts, and above 0.7 s sent every vote to every seat. Seats that had heard only such heartbeats also blamed their own clocks.
-In those minutes a lying leader cost 4.7 to 5.7 s. The peak's second block took 4.8 s, and we take this for the cause, but that run has no trace. A leader that withholds its certificate still cost 4.5 s once afterwards.
+In those minutes a lying leader cost 4.7 to 5.7 s. The first peak's second block took 4.8 s, and we take this for the cause, but that run has no trace. A leader that withholds its certificate still cost 4.5 s once afterwards.
 
 We did not leave a link's first heartbeat untimed instead. Links that really are slow would then be known a whole interval later.
 
@@ -42,6 +44,17 @@ We did not leave a link's first heartbeat untimed instead. Links that really are
 That gains 0.7 s in simulation. A seat may nullify at any time, so safety is as it was, and colluders alone are too few to cause it.
 
 `tests/ledger/test_power_cuts.py` has both.
+
+## A tester's findings
+
+The tester was a model, and broke neither change.
+
+| It tried | Result |
+|---|---|
+| Seven simulated relays, of which those that return stall for 2.5 s after dialling (8 runs) | No seat saw a slow link or an obstacle. Without fresh heartbeats they did, for 4 to 5 s and for 2 s |
+| Just under a third of 4 or 7 seats give up every view in advance, beside a slow relay and one that restarts every 10 s (10 runs of 120 s) | The rule on views applied 22 times, and no run made fewer blocks: 135 in all, against 129 without it |
+| 300 fresh seeds of `lab run ledger` | Nothing broke |
+| Nine kills of two to four of four real relays | Service was back 0.6 to 4.0 s after they answered |
 
 ## What lost, and wrong guesses
 

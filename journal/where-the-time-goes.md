@@ -199,7 +199,7 @@ Each column is one run, so none shows a change's own gain. Hosts' emulated model
 That may explain the lost hits, and we didn't test it. Answers are uneven: a tenth of the hosts gave under 67 in 200 s, half over 143, and a tenth over 219. The eight busiest, with twice the mean, hit 56 to 80%.
 
 **The redraw's minute had a p99 of 3.8 s, and its cause is not the slots'.** Hits stayed at 81%, where 0.5.0's fell to 73%, and hosts got no more prompts in its first 20 s. But the load's own processes ran 2.1 s late then, and paths and detours grew with that.
-Each has 122 gateways, which all give 4,500 listings their seed in the same block. That is our guess at the cause, and we did not profile it. The cut's 6 s came with the same lag.
+Each has 122 gateways, which all give 4,500 listings their seed in the same block. That was our guess at the cause, and [a profile](returning-from-a-power-cut.md#a-gateway-at-an-epochs-turn) has since shown it to be a small part. The cut's 6 s came with the same lag.
 Following an epoch of 3,000 hosts, without a bulletin, costs a gateway 36 to 49 ms under 0.6.0 and 41 to 66 now (three runs each, on a busy machine), so that doesn't explain why the gateways' machines have become busier.
 
 On one of the busiest relays' machines, the tunnels' processes took about as much CPU as its six relays. Users' p99 outside the outages was 2.1 to 2.8 s on 36 of the gateways' machines, and 3.1 to 5.4 on the other four.

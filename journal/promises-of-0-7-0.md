@@ -12,6 +12,8 @@ Four lesser checks [did](#what-broke), and a fifth in a rehearsal. Each has also
 
 **A [fourth record](#the-fourth-record) had 9 late endings in a run on starved cores, and none in two more:** 33,730 queries, on `425ede9a` and `278a3f0b`. The other promises held in all three.
 
+**After the last fix, in a [fifth record](#the-fifth-record), none broke:** 20,439 queries on `d3c3f7fe`. Three lesser checks did, each as before.
+
 ## The runs
 
 The load, faults and checks are those of the script `every_promise`, which [judged 0.6.0](checking-the-fixes.md#records-against-every-promise), with its limits unchanged.
@@ -319,7 +321,7 @@ Before the next seed, we lowered the priority of the simulations' sessions, and 
 | No partial text of `wide`'s is wrong | 1 of 31 | Junk that ended as `answer_disproved`, as that network's cheat was dropped |
 
 We corrected two more checks. The share of early samples now counts from the founding, as the third record advised.
-And in seed 7401 a member's gateway was told four times to get a link, when a vote carried while both its relay and its host were off. The manual says so, and the check now leaves out that case alone. No second reader has checked these three.
+And in seed 7401 a member's gateway was told four times to get a link, when a vote carried while both its relay and its host were off. The manual says so, and the check now leaves that out. The fifth tester [read all three](#a-second-reading-of-three-corrections).
 
 ### A stranger's hit is its own
 
@@ -345,3 +347,53 @@ The same tester ran [400 random scenarios](checking-0-7-0.md#four-hundred-more).
 
 - Real models, PDFs, an upgrade, an expulsion, waivers, proxies, and a comparison with 0.6.0.
 - What is inside links, the brief's speed and scale, and anything that takes over a quarter of an hour.
+
+## The fifth record
+
+Eight more commits changed the source, among them how seats return from a power cut and when a gateway clears new readers. So a fifth model, which wrote none of the code, repeated the record on `d3c3f7fe`.
+It changed nothing in the scripts. Seed 7601 played the fourth record's eight networks, and seed 7602 an upgrade by vote, with kills during the switch.
+
+Each ran once, on eight cores, with a load average of 26 to 49 on the machine. All runs finished, and the recorder lagged by 0.73 s at worst. They had 20,439 queries, 2,207 of `wide`'s, and 65 faults.
+
+| Promise | Would break it | Cases | Broke |
+|---|---|---|---|
+| 1. One ending, in time | No single, explicit ending from a live gateway, or one over 0.25 s late | 17,938 | 0 |
+| | An honest host's answer differs from the reference | 15,099, of which 264 were continued | 0 |
+| | Honest logprobs differ from the model's | 852 | 0 |
+| | One of `wide`'s is late, unreadable, or complete and wrong | 2,207 | 0 |
+| 2. No one sees both | An operator is dialled by a club's gateway, and has its prompts | 4 gateways | 0 |
+| | Users' text is in a folder, a page or a relay's memory | 172 nodes | 0 |
+| | A new prompt hits a cache at a host that it had not been sent to | 2,034 | 0 |
+| 3. One order | A node's verdicts aren't the start of the one order | 2,247 listings | 0 |
+| | Nodes disagree on a block | 43,989 samples | 0 |
+| | A power cut loses a verdict | 16 | 0 |
+| 4. Bans hold | A host answers 30 s after its ban | 8,134 answers | 0 |
+| 5. Refused, never unchecked | A query is served with no fresh head, no host or no jurors | 1,210, 264 and 100 | 0 |
+| | A held answer completes without a pass | 2,021 | 0 |
+| | A tool call is shown while its trusted juror is off | 37 | 0 |
+| Cheats are dropped, and no honest host is punished | | 6 cheats, 80 honest hosts | 0 |
+| A private network | A gateway is served with no link, or an old one a minute after a vote | 368 and 328 | 0 |
+
+Service returned 4.9 to 13.7 s after a power cut under load, where the fourth record had 6.5 to 11.1. That includes starting 14 processes on two cores, so it can't show whether the last changes gained time.
+All honest nodes ran the upgrade 16 s after the first.
+
+| Lesser check that broke | Cases | What we know |
+|---|---|---|
+| An outage's refusal names its cause | 5 of 1,183. All were tool calls, refused as `no_jury` 10 to 11 s after a club lost two of its four relays | [Known](../docs/known-issues.md#minor-faults), and seen in the third and fourth records. The lease still ran |
+| No query is given up in under half its time | 1 of 191, after 0.11 of 0.74 s, in a flood of all gateways on two cores | That gateway had just taken 0.49 s over `/status`. One that is short of CPU [ends queries early](bugs/a-burst-ends-late.md) |
+| No problem shows 30 s after all faults | 134 samples | All showed `upgrade`, between the vote and the switch, as the manual says |
+
+It leaves out what the fourth does, except the upgrade. Nor did it aim a fault at the turn of a long epoch, use a host's `pause`, or stop a gateway gently in mid-answer.
+
+### A second reading of three corrections
+
+We compared the checks with their originals, and looked at every case that the corrections excuse in seeds 7401 to 7403 and 7601. All three are true corrections, but one is wider than its reason.
+
+| Correction | Finding |
+|---|---|
+| `no_secret_yet` is allowed for 15 s after a vote | True. The manual gives that code, and the query is still refused. All 25 such refusals were of queries sent before the vote's command had returned, so none needed the 15 s. Without this correction, seed 7601 would have broken the check too |
+| A member may be told to get a link while both its nodes are off | True of its four cases: a gateway gets the secret from its own relay or host. **But it is too wide.** It doesn't ask that a vote carried meanwhile, and goes on for 15 s after the fault. So it also leaves out a power cut, just when a lost secret would show: 198 to 392 queries a run. It hid nothing else. By the original check, seeds 7402, 7403 and 7601 have 0 of 2,751, 2,778 and 2,673 |
+| Early samples count from the founding | True. The manual's five minutes are a host's first, and the record begins up to 165 s into them. The limit is the same, and a rate of 10% would break it |
+
+The check of later samples, which nobody changed, can't fail with under 640 answers, and most runs have fewer. One run of seed 7601 drew 0 of 196, where 4.9 are expected, though it drew 4 of its other answers.
+All its runs together drew 47 of 1,612, or 2.9%, and 2.5% are promised.

@@ -3,7 +3,7 @@
 **Problem.** 0.6.0 had 72,914 lines of source, and 0.7.0 was to have at most 75,000 with all its features. At `46e39e62` it had 76,519, with more to come.
 No line could go by cutting a comment, packing code, weakening a check, dropping a documented feature or moving product code out of `src/`.
 
-**That aim was missed.** As in [the last search](one-mechanism-for-each-job.md), very little was needless.
+**That aim was missed: 0.7.0 has 78,999 lines.** As in [the last search](one-mechanism-for-each-job.md), very little was needless.
 
 ## Where the growth came from
 

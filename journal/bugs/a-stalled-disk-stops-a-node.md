@@ -12,7 +12,7 @@ third run, up to 28% of its CPU was stolen. But a probe there never woke over 0.
 query was late. A ledger does halt if [syncs take seconds](slow-disks-lapse-leases.md), so we tried the disk.
 
 **Reproducing it.** `hearthnet lab run quick` ran on a file system of its own, which `fsfreeze` stopped for 6 s in every
-14. Each row is one run of 1,077 queries. All five had queries that ended seconds late.
+14. Each run had 1,077 queries, and all five had queries that ended seconds late.
 
 | Code | The record is written | Late queries | Worst, s |
 |---|---|---|---|
@@ -44,7 +44,7 @@ A relay's ledger process still writes its own log directly. It has three lines, 
 
 **CI.** Its tests on real processes assume a disk that syncs within a second or two, and ran beside builds and
 conversions that write gigabytes. They now run by themselves, after a `sync`. No test's limit, load or seed changed, but
-they do lose that chance load. CI takes some minutes longer.
+they do lose that chance load. CI took 26 minutes on 24 cores, beside other work, where it had taken 13 on 32.
 
 **A second bug in those runs.** `test_private_addresses.py` failed in two of three. A future is done before its callbacks
 run, so a dial that came just as the last founder's name was found saw nothing left to wait for, and no decision. It was

@@ -44,6 +44,21 @@ No query ended twice or late, and every wrong answer was a cheat's. Verdicts had
 outages. The run doesn't check privacy. Cache hits were 81%, and colluders read 10% of conversations. [The
 journal](where-the-time-goes.md#the-whole-peak-df1e2b76) has it by phase.
 
+## 0.5.0's tool calls
+
+These are of an aged network with `--profile peak-ram --tools 0.2`. No query was refused or wrong.
+
+| Seconds | Median | p99 |
+|---|---|---|
+| From a call's last token to its release. The targets are 0.4 and 7 | 0.39, 0.36, 0.34 | **7.43, 7.48**, 5.98 |
+| A call's whole added time | 1.20, 1.16, 1.12 | 8.89, 9.87, 6.71 |
+| Other queries | 0.25, 0.24, 0.25 | 1.04, 0.98, 1.17 |
+
+At that load 0.4.0 refused 3 to 10% of all queries, and its calls took about 10 s at the median. [The
+journal](timing-0-5-0.md) has those runs, and earlier commits' with silent jurors, with shared system prompts
+and with other traffic. Several miss their targets. Without main memory, or with 13% of plain answers held, p99 is [over
+30 s in simulation](what-jurors-keep.md).
+
 ## 0.5.0 on 118 machines
 
 One run of `f977e748` on seed 7405, by [the manual's method](../docs/performance.md#the-peak-on-118-machines). Its faults came four to five minutes later, so the second turn fell between its outages.

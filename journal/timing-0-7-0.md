@@ -1,10 +1,59 @@
 # Timing 0.7.0
 
-**Agents meet their target, and every case of the peak's traffic misses it. Among stallers p99 is better than 0.6.0's, and on an aged, honest network it is worse.** No query failed or was wrong.
+**Agents meet their target, and every case of the peak's traffic misses it. Among stallers p99 is better than 0.6.0's. Among honest hosts it is no better, and on an aged network mostly worse.** No answer was wrong, and only the starved runs of tool calls refused any.
 
 **Method.** `experiments/main_job.py` played five networks side by side on a 32-core AMD EPYC virtual machine, with emulated model time. 0.6.0 (`25a1af8b`) and the newer commit took turns.
 Times are added seconds to the first token, one for each seed. A run has about 2,700 queries of the peak, 900 of agents or 660 of documents, so the last two's p99 rests on under ten.
 [Ageing changed](slots-by-load.md#ageing), which flatters the newer commits by about 0.02 s.
+
+## The release, `d3c3f7fe`
+
+[The manual](../docs/performance.md#the-main-job) has the times. Seeds are 9631 to 9633, and the two versions strictly alternated. Other tenants took 0.4% of the machine in 0.6.0's 9631, and otherwise under 0.1%. The load's lag at p99 was at most 0.05 s.
+
+| Network | Version | Cache hits, % | Hosts that read | Prefill, s a query | Audits, likewise | CPU, ms a query |
+|---|---|---|---|---|---|---|
+| Aged | 0.6.0, median 0.23, 0.23, 0.24 | 86, 87, 85 | 1.03, 1.03, 1.04 | 0.164, 0.166, 0.183 | 0.035, 0.027, 0.028 | 74, 72, 73 |
+| | Now | 85, 83, 86 | 1.03, 1.05, 1.03 | 0.166, **0.212**, 0.165 | 0.032, 0.035, 0.021 | 72, 69, 69 |
+| `peak-ram` | 0.6.0, median 0.21, 0.21, 0.21 | 92, 91, 91 | 1.01, 1.01, 1.01 | 0.111, 0.123, 0.118 | 0.024, 0.025, 0.029 | 73, 70, 72 |
+| | Now | 92, 91, 92 | 1.00, 1.01, 1.01 | 0.100, 0.112, 0.105 | 0.025, 0.033, 0.029 | 70, 67, 68 |
+| Stallers | 0.6.0, median 0.24, 0.23, 0.24 | 91, 90, 90 | 1.13, 1.16, 1.14 | 0.155, 0.158, 0.164 | 0.015, 0.021, 0.024 | 82, 82, 81 |
+| | Now | 91, 91, 91 | 1.04, 1.04, 1.04 | 0.119, 0.111, 0.119 | 0.027, 0.025, 0.029 | 73, 72, 73 |
+| New | 0.6.0, median 0.41, 0.41, 0.43 | 58, 57, 52 | 1.13, 1.15, 1.20 | 0.440, 0.462, 0.521 | 0.022, 0.035, 0.038 | 80, 75, 73 |
+| | Now | 63, 62, 62 | 1.10, 1.10, 1.11 | 0.411, 0.415, 0.441 | 0.028, 0.025, 0.040 | 73, 75, 76 |
+| Agents | 0.6.0, median 0.19, 0.19, 0.17 | 88, 89, 87 | 1.03, 1.02, 1.03 | 0.386, 0.410, 0.390 | 0.046, 0.076, 0.083 | 120, 130, 123 |
+| | Now | 88, 89, 88 | 1.02, 1.04, 1.02 | 0.371, 0.418, 0.423 | 0.062, 0.049, 0.057 | 118, 129, 126 |
+
+Over the twelve runs of the peak's traffic, audits took a mean of 0.029 s a query, and 0.027 under 0.6.0. That is within their noise.
+
+| The slowest hundredth | Its commonest causes |
+|---|---|
+| Aged, of 80 | `reread_own` 40, `reread_shared` 17 |
+| `peak-ram`, of 80 | `reread_shared` 35, `detour:host_busy` 15 |
+| Stallers, of 80 | `detour:busy` 51. Detours take 1.1 to 1.5 s on average |
+| New, of 80 | `reread_shared` 64, `reread_own` 16 |
+| Agents, of 29 | `reread_shared` 13, `host_queue` 9 |
+
+A typical query spends 0.16 to 0.20 s on its paths.
+
+## The first version, tool calls and the heavy gateway
+
+These are of `317429aa`, whose source differs from the release's by four lines. The manual has the figures. Seeds are 9621 to 9623. Three networks with tool calls, on six cores each, ran beside one of each other kind, on seven. Versions took turns.
+
+**The first version** has the same hardware profiles, but no ageing and no `peak-ram`. So both played a file that the newer one wrote. CPU counts the warm-up too, and the load's lag at p99 was under 0.05 s.
+
+    hearthnet bench --traffic peak --hosts 80 --warmup 70 --seconds 50 --seed 9621 --save peak.jsonl
+    hearthnet bench --workload peak.jsonl --hosts 80 --relays 30 --embedded 1066 --processes 4 --warmup 70 \
+        --link-delay --set audit_rate=0.025 --seed 9621
+
+**Six cores are too few for tool calls.** At 100 to 113 ms a query, the overlay alone needs over five. We gave them the main job's share, which was a mistake. A run takes 410 to 470 s, ageing included.
+
+| Starved | 0.6.0 | `317429aa` |
+|---|---|---|
+| Other queries' median | 1.56, 2.92, 0.84 | 1.11, 0.51, 0.54 |
+| ... p99 | 29.1, 37.2, 25.8 | 17.4, 5.6, 4.0 |
+| A call's whole added time, p99 | 23.1, 23.5, 13.3 | 15.0, 17.1, 7.8 |
+| Prefill, s a query | 0.196, 0.183, 0.165 | 0.225, 0.179, 0.157 |
+| Audits, likewise | 0.586, 0.459, 0.340 | 0.519, 0.424, 0.301 |
 
 ## Commit `1f8fb9d6`
 
@@ -19,7 +68,7 @@ Seeds are 9501 to 9503, and the two versions strictly alternated. Other tenants 
 | Agents, aged, with `peak-ram` | 0.19, 0.17, 0.18 | 1.60, 0.88, 1.30 | 1.07, 0.75, 0.83 | 1.2 |
 
 **The aged network is slower than 0.6.0 on all three seeds, and with `peak-ram` on two.** [`268f8ce4`](#commit-268f8ce4) was faster on all six, with other seeds and on another machine.
-So either a later change cost this, or that gain was luck: 0.6.0's own aged p99 runs from 0.81 to 1.10. We haven't run the two commits on the same seeds, which would tell.
+0.6.0's own aged p99 runs from 0.81 to 1.10, but the cost is real. It was [the complaints](complaints-at-doors.md#what-honest-networks-pay), for the most part.
 Cache hits there were 85, 85 and 84%, against 0.6.0's 86, 87 and 85%.
 
 | Network | Version | Load's lag, p99 | Hosts that read | Prefill, s a query | Audits, likewise | Relays' kB a query | CPU, ms a query |

@@ -26,7 +26,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |
 | [Timing 0.7.0](timing-0-7-0.md) | The main job, long prompts and a heavy gateway beside 0.6.0, and the targets missed |
 | [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |
-| [Checking 0.7.0](checking-0-7-0.md) | 226 scripts of earlier bugs and 470 random scenarios, what failed beside 0.6.0, two regressions, and what was adapted |
+| [Checking 0.7.0](checking-0-7-0.md) | 226 scripts of earlier bugs and 870 random scenarios, what failed beside 0.6.0, two regressions, and what was adapted |
 | [Checking the fixes](checking-the-fixes.md) | Records against every promise, and random scenarios beside 0.5.0 |
 | [The promises of 0.7.0](promises-of-0-7-0.md) | A record of real processes under faults, with clubs, trusted jurors and a recovery, beside 0.6.0 |
 | **Paths and routing** | |

@@ -100,6 +100,24 @@ Six broke `completions` or `service_returns`, all for lack of room. We logged wh
 
 In the first five, the slowest hosts are busy all the time, while the fastest mostly have room. We ran only these six on 0.6.0, so we don't know how many of the others it fails.
 
+### After the last fix
+
+A further tester, also a model, ran seeds 5200001 to 5200400 on `d3c3f7fe`. They had 499,826 queries. **Again no check of an ending, an answer, a verdict, a ban or a refusal broke,** and `private_views` was not tried.
+Nine broke `completions` or `service_returns`, each for a known cause. We traced them as above, and ran only these on 0.6.0, which fails eight of them.
+Losses are those of the queries that broke the check on `d3c3f7fe`, or else on 0.6.0.
+
+| Seed | `d3c3f7fe` | 0.6.0 | Cause |
+|---|---|---|---|
+| 5200028 | 21 of 720 lost | 22 of 730 | [Full jurors](bugs/slow-jurors-fill-up-first.md), after a long halt |
+| 5200037 | 9 of 179 lost, and service returns after 16.7 s | 12 of 199, and 16.7 s | Full jurors, after a batch |
+| 5200083 | 11 of 391 lost | 15 of 394 | Full jurors, among five honest hosts |
+| 5200155 | 33 of 573 lost, and service returns after 15.5 s | 28 of 581, and 15.4 s | Full jurors, after a gateway wakes |
+| 5200224 | 34 of 723 lost | 31 of 723 | Full jurors, among five honest hosts |
+| 5200352 | Service returns after 15.6 s | 2 of 605 lost | Full jurors, after most relays were mute |
+| 5200020 | 21 of 482 lost | 13 of 481 | A full home link, which had stalled half a minute before. The refusals name it |
+| 5200239 | One `answer_disproved` | The same | The lab [fuzzed a cheat](bugs/leads-not-followed.md#followed-and-no-bug), which signed a token with the right text and a wrong id. Jurors rightly failed it |
+| 5200079 | One `answer_disproved` | **Passes** | The same |
+
 ## The scripts, at the end
 
 Another tester, also a model, ran all 226 scripts and eight saved scenarios on `8d9e60bd`. That includes those that need

@@ -49,11 +49,18 @@ These are of `317429aa`, whose source differs from the release's by four lines. 
 
 | Starved | 0.6.0 | `317429aa` |
 |---|---|---|
+| Seconds from a call's last token to its release, median | 1.75, 2.71, 0.96 | 1.51, 0.73, 0.71 |
+| ... p99 | 12.9, 15.2, 6.4 | 10.1, 13.6, 4.8 |
+| Queries refused, of about 2,700 | 0, 0, 21 | 0, 9, 0 |
+| The load's lag, p99 | 1.3, 1.9, 1.1 | 0.8, 0.6, 0.7 |
 | Other queries' median | 1.56, 2.92, 0.84 | 1.11, 0.51, 0.54 |
 | ... p99 | 29.1, 37.2, 25.8 | 17.4, 5.6, 4.0 |
 | A call's whole added time, p99 | 23.1, 23.5, 13.3 | 15.0, 17.1, 7.8 |
 | Prefill, s a query | 0.196, 0.183, 0.165 | 0.225, 0.179, 0.157 |
 | Audits, likewise | 0.586, 0.459, 0.340 | 0.519, 0.424, 0.301 |
+
+So we ran one more pair side by side, with `d3c3f7fe`, 16 cores a network and eight processes for the load. Its lag at p99 was 0.03 s at most. Prefill was 0.178 s a query against 0.6.0's 0.167, and audits 0.398 against 0.413.
+**The fifth that [simulation gained](a-calls-wait.md) does not show there,** but one run's p99 rests on about five calls.
 
 ## Commit `1f8fb9d6`
 

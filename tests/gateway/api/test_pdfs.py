@@ -188,6 +188,12 @@ def test_words_with_a_dashed_line_through_them_are_not_sent_as_if_they_stood(fro
     assert f"Now 9, was {CROSSED}1,200.50] gross" in " ".join(read(front, file).split())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They are read as letters, and not as a line")
+def test_a_word_that_is_struck_out_with_slashes_is_not_sent_as_if_it_stood(front):
+    text = read(front, pdf(says("eleven") + says("//////////")))
+    assert CROSSED in text or "eleven" not in text
+
+
 def test_a_letter_that_stands_between_struck_words_is_no_gap_in_a_line(front):
     file = pdf(says("eleven8twelve") + b"20 402.5 26.5 .6 re 51.7 402.5 26 .6 re f")
     assert read(front, file).endswith(f"{CROSSED}eleven]8{CROSSED}twelve]")

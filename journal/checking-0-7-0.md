@@ -202,3 +202,18 @@ models now run, but we didn't test that. The copy takes 37 s.
 **Not checked.** We ran no `--control`, and took no fix out to see a copy fail. A script that held as it was may check
 less than it once did. `deleted_hashes` still finds a deleted value in SQLite's log, but it tests the store alone, and
 gateways [no longer keep hashes](two-sides.md).
+
+## The scripts, after the last fix
+
+The tester of [the last scenarios](#after-the-last-fix), a model, ran all 226 scripts and eight saved scenarios on `d3c3f7fe`, with the adapted copies unchanged. Up to 28 at a time shared 32 cores. **It showed no regression.**
+
+| Result | Scripts and scenarios |
+|---|---|
+| Held, as they were or in their adapted copy | 231 |
+| Stopped in their set-up, and held in one more run | 2 |
+| Failed, and was not run again | 1 |
+
+- **`tool_calls_stay_slow_after_overload` failed,** with a median of 15.7 s where 15 are allowed. It [fails on 0.6.0 too](#three-that-fail-in-some-runs), and stays a known issue.
+- **The other two unsteady scripts held,** in one run each. Starved relays refused none of 1,625 queries for want of a lease. No query of the burst was late, and 97 of 1,000 and 2 of 60 completed.
+- **Two never reached their check.** In `leaders_propose_invalid_blocks`, a host found its port taken. Scripts and test networks claim ports from one range in different ways, so they can collide.
+  In `failed_views_end_a_recovery_for_good`, not all of twelve relays had answered after 90 s. That may be the same, but its nodes' logs were not kept, so we don't know.

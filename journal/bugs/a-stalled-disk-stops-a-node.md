@@ -52,3 +52,8 @@ refused as if the network were public. The dial now counts the answers itself.
 
 **Tests.** `tests/node/test_stalled_log.py`, `tests/gateway/test_stalled_disk.py`, and
 `test_a_dial_that_comes_just_as_the_last_look_up_ends_counts_its_answer`.
+
+**The disk was probably not CI's cause.** With these fixes, and the real tests by themselves, one run passed and the next
+failed the same two tests, with queries up to 10 s late. That time a probe was running. The virtual machine had about 90%
+of its CPU stolen, and 30 ms of work took up to a second, while no sync that we looked at took over 0.8 s. So stolen CPU,
+which we had dismissed, is the likelier cause. Those two tests can still fail on such a machine.

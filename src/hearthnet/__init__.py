@@ -1,3 +1,3 @@
 """Private, cache-routed, audited language model queries on volunteers' machines."""
 
-RELEASE = "0.7.0"
+RELEASE = "0.8.0"

@@ -3,8 +3,9 @@
     git worktree add ../release 8cf4654 && make -C ../release demo
     ../release/.venv-make/bin/python tests/release/record.py 0.2.0
 
-0.1.0 is 707f28b, 0.3.0 is 46d3afd, 0.4.0 is 12d39c3e, 0.5.0 is 636448a9 and 0.6.0 is 25a1af8b.
-`folders.tar.xz` holds three folders of that release's `hearthnet devnet`, killed after a conviction.
+0.1.0 is 707f28b, 0.3.0 is 46d3afd, 0.4.0 is 12d39c3e, 0.5.0 is 636448a9, 0.6.0 is 25a1af8b and 0.7.0
+is e990cdb1. `folders.tar.xz` holds three folders of that release's `hearthnet devnet`, killed after a
+conviction.
 """
 
 import sys

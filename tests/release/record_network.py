@@ -59,6 +59,7 @@ def pack(name, expected, folders):
 
 with tempfile.TemporaryDirectory() as scratch, Devnet(Path(scratch), *options, python=python) as net:
     wait_for(lambda: convicts(net), 240, "a ban")
+    wait_for(lambda: json.loads(fetch(f"{net.gateway.url}/status", 15))["height"] > 12, 60, "some blocks")
     saved, nodes = verdicts(net.gateway), [node for node in net.listing.nodes if not node.cheat]
     # The other four then vote on a block that they can't commit.
     for node in net.relays[:2]:

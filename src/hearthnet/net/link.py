@@ -24,7 +24,7 @@ from hearthnet.releases import is_later
 log = logging.getLogger(__name__)
 
 _VERSIONED = b"hearthnet link "
-PROLOGUE = _VERSIONED + b"7"
+PROLOGUE = _VERSIONED + b"8"
 CHUNK_BYTES = 65535 - 16
 _RECORD_OVERHEAD = 2 + 16
 # The largest share (half of a 2 MiB padded payload), with room for its wrappings.

@@ -9,7 +9,7 @@ from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import Request
 from hearthnet.net.wire import Id, Record, Signature, encode
 
-RULES = 7
+RULES = 8
 """The rules by which a request becomes a prompt, and an answer is graded. A host signs them with its answer.
 
 Transcripts never expire, so a release that changes those rules raises this. Its jurors then take no older

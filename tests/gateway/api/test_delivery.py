@@ -133,9 +133,9 @@ def test_other_queries_end_while_a_request_of_many_messages_is_parsed(front, mon
     with ThreadPoolExecutor() as pool:
         large = pool.submit(front.chat, messages=many)
         assert parsing.wait(30)
-        statuses = [front.chat().status, front.chat({"Hearthnet-Deadline": "0.1"}, messages=many).status]
+        statuses = [front.chat().status, front.chat({"Hearthnet-Deadline": "2"}, messages=many).status]
         others_done.set()
-        assert [*statuses, large.result().status, front.chat(messages=many).status] == [200, 504, 200, 200]
+        assert [*statuses, large.result().status, front.chat(messages=many).status] == [200, 503, 200, 200]
 
 
 @pytest.mark.xfail(

@@ -1,12 +1,15 @@
 """A PDF reaches the model as its text, with what is left out marked, or is refused by name."""
 
 import json
+import signal
 import subprocess
 import threading
 import zlib
 from base64 import a85encode, b64encode
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from hashlib import md5
+from queue import Queue
 
 import anthropic
 import pytest
@@ -451,11 +454,56 @@ def test_a_reading_holds_up_no_other_query(front, children):
             threading.Event().wait(0.01)
         assert front.chat(messages=[{"role": "user", "content": "a"}] * 9000).status == 200
         assert children[0].poll() is None
-        children[0].kill()
+        children[0].send_signal(signal.SIGXCPU)
 
 
-@pytest.mark.parametrize(("headers", "status"), [({"Hearthnet_Deadline": "2"}, 504), ({}, 503)])
-def test_a_reading_ends_with_its_request(front, children, monkeypatch, headers, status):
-    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 3)
-    assert front.send("/v1/messages", asked(slow()), **headers).status == status
-    assert children[0].wait(2) == -9
+@pytest.fixture
+def paused(monkeypatch):
+    """Each reader is paused as it starts, and put here."""
+    started, start = Queue(), subprocess.Popen
+
+    def pausing(*args, **more):
+        (child := start(*args, **more)).send_signal(signal.SIGSTOP)
+        started.put(child)
+        return child
+
+    monkeypatch.setattr(subprocess, "Popen", pausing)
+    return partial(started.get, timeout=30)
+
+
+@pytest.mark.parametrize(("headers", "status"), [({"Hearthnet_Deadline": "1"}, 504), ({}, 503)])
+def test_a_reading_outlasts_its_request_and_serves_the_retry(front, paused, monkeypatch, headers, status):
+    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 1)
+    assert front.send("/v1/messages", asked(file := pdf(says("One"))), **headers).status == status
+    (child := paused()).send_signal(signal.SIGCONT)
+    assert front.send("/v1/messages", asked(file), Hearthnet_Deadline="30").status == 200
+    assert child.returncode == 0
+
+
+def test_a_file_waits_for_its_turn_by_its_request_s_deadline(front, paused, monkeypatch):
+    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 0)
+    with ThreadPoolExecutor() as pool:
+        send = partial(pool.submit, front.send, "/v1/messages")
+        first, child = send(asked(pdf(says("One"))), Hearthnet_Deadline="60"), paused()
+        patient = send(asked(pdf(says("Two"))), Hearthnet_Deadline="60")
+        assert send(asked(pdf(says("Three"))), Hearthnet_Deadline="2").result().status == 503
+        child.send_signal(signal.SIGCONT)
+        paused().send_signal(signal.SIGCONT)
+        assert first.result().status == patient.result().status == 200
+
+
+def test_a_reader_that_stays_paused_gives_up_its_turn(front, paused, monkeypatch):
+    monkeypatch.setattr(pdfs, "_LONGEST_SECONDS", 0.2)
+    assert front.send("/hearthnet/text", pdf(says("One"))).status == 503
+    assert paused().wait(30) == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("kill", [signal.SIGKILL, signal.SIGTERM])
+def test_a_killed_reader_says_nothing_of_its_file(front, paused, kill):
+    with ThreadPoolExecutor() as pool:
+        for signals, status in ((kill, kill), 503), ((kill, signal.SIGCONT), 200):
+            reply = pool.submit(front.send, "/hearthnet/text", pdf(says("One")))
+            for each in signals:
+                (child := paused()).send_signal(each)
+                child.send_signal(signal.SIGCONT)
+            assert reply.result().status == status

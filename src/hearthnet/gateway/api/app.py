@@ -184,7 +184,7 @@ class _Api:
     async def show(self, http: web.Request) -> web.Response:
         """Or pull, which apps do before they use a model. One that is served needs nothing done."""
         try:
-            body = await self._reader.read(read_fields, await read_body(http, MAX_BODY_BYTES))
+            body = await self._reader.read(http, read_fields, await read_body(http, MAX_BODY_BYTES))
             name = body.name("model", "") or body.name("name" if body.peek("name") else "model")
         except _UNREADABLE as error:
             return refusal(_fault(error), OllamaReply)
@@ -199,17 +199,17 @@ class _Api:
         try:
             body = await read_body(http, MAX_FILE_BYTES)
             async with self._stop.interrupts():
-                texts = await self._reader.pdfs.texts({"file": body})
+                text = await self._reader.text(http, body)
         except _UNREADABLE as error:
             return refusal(_fault(error))
-        return json_reply({"text": texts["file"]})
+        return json_reply({"text": text})
 
     async def count_tokens(self, http: web.Request) -> web.Response:
         """Nothing leaves the machine."""
         try:
             body = await read_body(http, MAX_BODY_BYTES)
             async with self._stop.interrupts():
-                request = (await self._reader.read(parse_messages, body)).request
+                request = (await self._reader.read(http, parse_messages, body)).request
         except _UNREADABLE as error:
             return refusal(_fault(error), MessagesReply)
         if not (model := self._catalog.find(request.model)):
@@ -224,7 +224,7 @@ class _Api:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
             async with self._stop.interrupts(), asyncio.timeout(_read_deadline(http)):
-                reply = await work(Fields(await self._reader.read(load, body)))
+                reply = await work(Fields(await self._reader.read(http, load, body)))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         except EngineError as error:
@@ -237,7 +237,7 @@ class _Api:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
             stated, tag = _read_deadline(http), http.headers.get("Hearthnet-Tag", "")
-            find = None if stated else partial(self._default_deadline, parse, begin, body)
+            find = None if stated else partial(self._default_deadline, http, parse, begin, body)
             with self._programs.guessing(http, body) as program:
                 ticket = Ticket(program, http[ARRIVED], self._now(), stated or BASE_DEADLINE_SECONDS, find)
                 await self._intake.turn(ticket)
@@ -248,12 +248,13 @@ class _Api:
             # Guard: test_a_request_that_awaits_the_bans_is_told_that_the_gateway_stops
             # Without it: async with asyncio.timeout(left):
             async with self._stop.interrupts(), asyncio.timeout(left):
-                reply = begin(await self._reader.read(parse, body))
+                reply = begin(await self._reader.read(http, parse, body, left))
                 if failure := await self._catalog.catch_up(reply.parsed.request.model, until - self._now()):
                     return refusal(failure, form)
                 name = self._catalog.resolve(reply.parsed.request.model)
                 requests = (structs.replace(each, model=name) for each in reply.parsed.queries)
-                outlines = [await self._reader.outline(each, options.cache) for each in requests]
+                left = left and until - self._now()
+                outlines = [await self._reader.outline(http, each, options.cache, left) for each in requests]
                 banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
@@ -284,9 +285,9 @@ class _Api:
                 return await exchange.serve(options.whole)
 
     async def _default_deadline(
-        self, parse: Callable[[bytes], T], begin: Callable[[T], Reply], body: bytes
+        self, http: web.Request, parse: Callable[[bytes], T], begin: Callable[[T], Reply], body: bytes
     ) -> float:
-        parsed = begin(await self._reader.read(parse, body)).parsed
+        parsed = begin(await self._reader.read(http, parse, body)).parsed
         model = self._catalog.find(self._catalog.resolve(parsed.request.model))
         if not model:
             return BASE_DEADLINE_SECONDS

@@ -225,10 +225,17 @@ def _main(seconds: int, most_bytes: int) -> dict[str, str]:
         import resource
 
         os.nice(10)
-        limits = {resource.RLIMIT_CORE: 0, resource.RLIMIT_CPU: seconds, resource.RLIMIT_AS: MEMORY_BYTES}
+        limits = {
+            resource.RLIMIT_CORE: (0, 0),
+            resource.RLIMIT_CPU: (
+                seconds,
+                seconds + 1,
+            ),  # The first sends a signal that tells it from a kill.
+            resource.RLIMIT_AS: (MEMORY_BYTES, MEMORY_BYTES),
+        }
         for kind, limit in limits.items():
             with suppress(ValueError):  # It is lower already, or macOS sets none for memory.
-                resource.setrlimit(kind, (limit, limit))
+                resource.setrlimit(kind, limit)
     pages = []
     try:
         for page in _pages(sys.stdin.buffer.read()):
@@ -240,6 +247,8 @@ def _main(seconds: int, most_bytes: int) -> dict[str, str]:
     except pypdfium2.PdfiumError as error:
         locked = error.err_code in (raw.FPDF_ERR_PASSWORD, raw.FPDF_ERR_SECURITY)
         return {"fault": "it is encrypted. Send a copy without a password." if locked else "it is damaged."}
+    except Exception:  # Memory ran out, or a page has numbers that none should.
+        os.abort()
     return {"text": "\n\n".join(pages)}
 
 

@@ -5,16 +5,19 @@ Parsers can't wait. So a body is parsed once to find its PDFs, and again when th
 
 import asyncio
 import os
+import signal
 import subprocess
 import sys
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 from cachetools import LRUCache
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.gateway.api.intake import Unreached
+from hearthnet.gateway.api.turns import Asker, Turns
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
 
 MAGIC = b"%PDF-"
@@ -23,10 +26,17 @@ REFUSAL = "Could not process PDF"
 
 # The processor's time for one file.
 MAX_SECONDS = 10
-# How long a request's files may take with their turns. It is under the shortest default deadline.
+# How long a request that states no deadline waits for its files. It is under the shortest default deadline.
 PATIENCE_SECONDS = 20
+# A reader gives way to other programs, so it may take far longer than its processor time. Or it is paused.
+_LONGEST_SECONDS = 12 * MAX_SECONDS
 _KEPT_CHARACTERS = 8 * MAX_REQUEST_BYTES
 _TOO_MUCH = "it is damaged, or takes too much time or memory."
+# How a file can end its reader: by the limit on time, or by a crash, as PDFium has at the limit on memory.
+_CRASHES = {
+    getattr(signal, f"SIG{name}", None) for name in ("XCPU", "SEGV", "BUS", "ILL", "FPE", "ABRT", "TRAP")
+}
+_WINDOWS_CRASHES = 0x8000_0000
 
 
 class _Reading(msgspec.Struct):
@@ -47,16 +57,22 @@ FOUND = ContextVar[Found]("found")
 
 class Pdfs:
     def __init__(self) -> None:
-        self._turn = asyncio.Lock()
+        self._turns = Turns()
         self._kept = LRUCache[bytes, _Reading](_KEPT_CHARACTERS, lambda kept: len(kept.text) + 1024)
+        self._begun: dict[bytes, asyncio.Event] = {}
+        """The file that is being read, and the end of that."""
 
-    async def texts(self, files: dict[str, bytes]) -> dict[str, str]:
-        """Raises RequestError, or Unreached if it is worth asking again. What was read is then kept."""
+    async def texts(self, files: dict[str, bytes], asker: Asker) -> dict[str, str]:
+        """Raises RequestError, or Unreached if it is worth asking again. A reading that has begun is kept."""
         texts, room = {}, MAX_REQUEST_BYTES
         try:
-            async with asyncio.timeout(PATIENCE_SECONDS):
+            async with asyncio.timeout(PATIENCE_SECONDS if asker.until is None else None):
                 for param, data in files.items():
-                    reading = await self._read(data)
+                    if (key := await asyncio.to_thread(digest, data)) in self._begun:
+                        await self._begun[key].wait()
+                    reading = self._kept.get(key) or await self._turns.run(
+                        asker, partial(self._read, key, data)
+                    )
                     if (room := room - len(reading.text)) < 0:
                         reading = _Reading(fault="with it, the files' text is longer than a prompt may be.")
                     if reading.fault:
@@ -66,15 +82,19 @@ class Pdfs:
             raise Unreached from None
         return texts
 
-    async def _read(self, data: bytes) -> _Reading:
-        if (key := await asyncio.to_thread(digest, data)) not in self._kept:
-            async with self._turn:
-                if key not in self._kept:
-                    self._kept[key] = await _run(data)
-        return self._kept[key]
+    async def _read(self, key: bytes, data: bytes) -> _Reading:
+        self._begun[key] = asyncio.Event()
+        try:
+            if not (reading := self._kept.get(key) or await _run(data) or await _run(data)):
+                raise Unreached
+            self._kept[key] = reading
+            return reading
+        finally:
+            self._begun.pop(key).set()
 
 
-async def _run(data: bytes) -> _Reading:
+async def _run(data: bytes) -> _Reading | None:
+    """None if the process ended for a cause that says nothing of the file, such as a kill."""
     # Not the loop's own way, since uvloop forks, which takes as long as the gateway is large.
     child = subprocess.Popen(
         (sys.executable, "-Pm", f"{__package__}.pdf_text", str(MAX_SECONDS), str(MAX_REQUEST_BYTES)),
@@ -82,10 +102,14 @@ async def _run(data: bytes) -> _Reading:
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,  # It could quote the file, and a log is on a disk.
         env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-        start_new_session=True,  # A terminal's signal would have the file remembered as damaged.
+        start_new_session=True,  # A terminal's signal is for the gateway.
     )
     try:
-        said, _ = await asyncio.shield(asyncio.to_thread(child.communicate, data))
+        async with asyncio.timeout(_LONGEST_SECONDS):
+            said, _ = await asyncio.shield(asyncio.to_thread(child.communicate, data))
     finally:
         child.kill()
-    return _Reading(fault=_TOO_MUCH) if child.returncode else msgspec.json.decode(said, type=_Reading)
+    if said.endswith(b"\n"):
+        return msgspec.json.decode(said, type=_Reading)
+    crashed = -child.returncode in _CRASHES or child.returncode >= _WINDOWS_CRASHES
+    return _Reading(fault=_TOO_MUCH) if crashed else None

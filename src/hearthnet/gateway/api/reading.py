@@ -5,7 +5,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from aiohttp import web
+
+from hearthnet.gateway.api.intake import PATIENCE
 from hearthnet.gateway.api.pdfs import FOUND, Found, Pdfs
+from hearthnet.gateway.api.programs import Programs
+from hearthnet.gateway.api.turns import Asker, Turns
 from hearthnet.models.request import MAX_REQUEST_BYTES, Request, texts, too_large
 from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
@@ -25,37 +30,48 @@ _GAP_SECONDS = 0.01
 
 
 class Reader:
-    """Large requests are read in a thread, and one at a time, since threads share the interpreter."""
+    """Large requests are read in a thread, and one at a time, since threads share the interpreter.
+
+    One that has seconds `left` raises Unreached if its turn would come too late to serve it.
+    """
 
     def __init__(self) -> None:
-        self._turn = asyncio.Lock()
-        self.pdfs = Pdfs()
+        self._turns, self._programs, self._pdfs = Turns(_GAP_SECONDS), Programs(), Pdfs()
 
-    async def read(self, parse: Callable[[bytes], T], body: bytes) -> T:
+    async def read(
+        self, http: web.Request, parse: Callable[[bytes], T], body: bytes, left: float | None = None
+    ) -> T:
         token, work = FOUND.set(found := Found()), partial(parse, body)
         try:
-            small = len(body) < MAX_REQUEST_BYTES and body.count(b",") < MANY_VALUES
-            parsed = work() if small else await self._aside(work)
-            if not found.files:
-                return parsed
-            found.texts = await self.pdfs.texts(found.files)
-            return await self._aside(work)
+            with self._programs.guessing(http, body) as program:
+                asker = _asker(program, left)
+                small = len(body) < MAX_REQUEST_BYTES and body.count(b",") < MANY_VALUES
+                parsed = work() if small else await self._aside(asker, work)
+                if not found.files:
+                    return parsed
+                found.texts = await self._pdfs.texts(found.files, asker)
+                return await self._aside(Asker(program), work)
         finally:
             FOUND.reset(token)
 
-    async def outline(self, request: Request, cache: Caching) -> Prompt | None:
+    async def text(self, http: web.Request, pdf: bytes) -> str:
+        with self._programs.guessing(http, b"") as program:
+            return (await self._pdfs.texts({"file": pdf}, Asker(program)))["file"]
+
+    async def outline(
+        self, http: web.Request, request: Request, cache: Caching, left: float | None
+    ) -> Prompt | None:
         """None if the core can do that quickly by itself, or will refuse the request."""
         if sum(map(len, texts(request))) + MESSAGE_CHARACTERS * len(request.messages) < LARGE_CHARACTERS:
             return None
-        return await self._aside(lambda: None if too_large(request) else Prompt.of(request, cache))
+        with self._programs.naming(http, request) as program:
+            return await self._aside(
+                _asker(program, left), lambda: None if too_large(request) else Prompt.of(request, cache)
+            )
 
-    async def _aside(self, work: Callable[[], T]) -> T:
-        await self._turn.acquire()
-        working = asyncio.ensure_future(asyncio.to_thread(work))
-        working.add_done_callback(self._on_done)
-        return await asyncio.shield(working)  # A thread goes on after its client has left.
+    async def _aside(self, asker: Asker, work: Callable[[], T]) -> T:
+        return await self._turns.run(asker, partial(asyncio.to_thread, work))
 
-    def _on_done(self, working: asyncio.Future[T]) -> None:
-        if not working.cancelled():
-            working.exception()  # Otherwise one that nobody waits for would be logged, with what it quotes.
-        asyncio.get_running_loop().call_later(_GAP_SECONDS, self._turn.release)
+
+def _asker(program: str, left: float | None) -> Asker:
+    return Asker(program, None if left is None else asyncio.get_running_loop().time() + PATIENCE * left)

@@ -1,6 +1,8 @@
 """The scheduler and its cache, over the stand-in, in virtual time."""
 
+import gc
 import random
+import weakref
 
 import pytest
 from msgspec.structs import replace
@@ -296,3 +298,20 @@ def test_prompts_that_feign_patience_leave_a_long_reading_the_time_that_audits_t
     host.engine.score(judged, reference(STANDIN, judged), (grades := []).append)
     assert host.world.run_until(lambda: long.tokens, 30) and grades == [Grade.PASS]
     assert host.world.time <= latest(long.generation.wait, 10.25)
+
+
+def test_a_declined_prompt_is_freed_without_the_collector():
+    class Text(str):
+        """Unlike a plain one, it can be watched."""
+
+    host, text = Host(), Text(prose("long", 5000))
+    kept = weakref.ref(text)
+    gc.disable()
+    try:
+        try:
+            host.engine.generate(chat(text), (), 0.001, lambda: None)
+        except Busy:
+            del text
+        assert kept() is None
+    finally:
+        gc.enable()

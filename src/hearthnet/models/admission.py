@@ -33,7 +33,9 @@ _LONGEST_PIECE_BYTES = 16
 _GOLDEN = (1 + 5**0.5) / 2
 # A prompt up to this long, with no schema or tools, is ready for the model in a few milliseconds.
 QUICK_TOKENS = 2048
-# But not with a run like this, over which some tokenizers take seconds.
+# Unless it has more messages than this, since some templates look back from each.
+QUICK_MESSAGES = 32
+# Or a run like this, over which some tokenizers take seconds.
 _LONG_RUN = re.compile(r"(?<![0-9])[0-9]{128}|(?<!\s)\s{128}")
 
 
@@ -83,7 +85,7 @@ def most_tokens(model: Model, request: Request) -> int:
 def is_quick(request: Request) -> bool:
     if request.schema or request.tools or estimate_tokens(request) > QUICK_TOKENS:
         return False
-    return not any(map(_LONG_RUN.search, texts(request)))
+    return len(request.messages) <= QUICK_MESSAGES and not any(map(_LONG_RUN.search, texts(request)))
 
 
 def needs_preparing(model: Model, request: Request) -> bool:

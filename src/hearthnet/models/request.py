@@ -147,12 +147,14 @@ class RequestError(Exception):
         self.code = code
 
 
-# Why a real model's tokenizer can't be given a prompt, by the code of a host's refusal.
+# Why a real model's template or tokenizer can't be given a prompt, by the code of a host's refusal.
 UNREADABLE = {
     "no_token": "The model has no token for a character of the prompt, such as a control character. "
     "Remove or escape it.",
     "long_run": "The model's tokenizer would take too long over the prompt's runs of digits or blanks. "
     "Break them into lines.",
+    "many_messages": "The model's chat template would take too long over so many messages. "
+    "Leave out the oldest, or join them.",
 }
 
 

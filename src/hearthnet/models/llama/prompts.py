@@ -20,12 +20,12 @@ from unicodedata import ucd_3_2_0
 
 import msgspec
 from jinja2 import TemplateError
-from jinja2.sandbox import ImmutableSandboxedEnvironment
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.brackets import nesting
 from hearthnet.models.engine import EngineError
+from hearthnet.models.llama.sandbox import Sandbox, budget
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn, with_thought
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.numbers import dump, read_number
@@ -59,6 +59,7 @@ _SWITCH = re.compile(r"""["']/([a-z_]+)["']""")
 _MAX_LAID_OUT_NESTING = 24
 # It comes last, since in the first system message it is often overlooked. See journal/calls-whole-or-not.md.
 _NO_MORE_CALLS = Message("system", "No function can be called now. Answer in words.")
+_LEFT_OUT = "The model's chat template would leave some of them out."
 _TRIAL_CALL = ToolCall("tide", '{"town":"Bergen"}')
 _TRIAL = Request(
     "",
@@ -105,9 +106,7 @@ class Prompter:
         self._switches = "|".join(_SWITCH.findall(template))
         self._calls_are_text = OPEN in template and "tool_calls" not in template
         """Whether it teaches the common form of call, and expects calls and results in messages' text."""
-        environment = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
-        )
+        environment = Sandbox()
         environment.filters["tojson"] = _to_json
         environment.globals.update(
             bos_token=vocabulary.markup.get(vocabulary.bos, ""),
@@ -121,7 +120,7 @@ class Prompter:
             lambda tag: f"{tag[1]}{'endif' if tag[2] else 'if 1'}{tag[3]}", template
         )
         try:
-            self._template = environment.from_string(template)
+            self._template = environment.load(template)
         except TemplateError as error:
             raise EngineError(f"The model's chat template can't be read: {error}") from error
         self._latest = b"", Thought.NEVER
@@ -199,6 +198,7 @@ class Prompter:
             text, thought = text.rpartition(opening)[0], Thought.ALWAYS
         return text, thought
 
+    @budget()
     def _whole_text(self, request: Request) -> str:
         form = self._vocabulary.call_form
         readable = bool(request.tools) and (form.fits(request) if form else self.has_common_form)
@@ -207,6 +207,7 @@ class Prompter:
         labelled = Labelled(request)
         cued = self._answers_system or request.messages[-1].role != "system"
         shapes = [shape for shape in Shape if cued or shape is not Shape.AS_SENT]
+        refusal: tuple[str, str | None, str]  # Not the error, which would keep this frame and its prompt.
         for lays_out, shape in product((True, False) if readable else (False,), shapes):
             try:
                 if labelled.shown_in(shown := self._write(labelled.request, lays_out, shape)):
@@ -215,10 +216,10 @@ class Prompter:
                         self._thinks and request.thinking is not False and not labelled.has_thoughts(shown)
                     )
                     return self._write(request, lays_out, shape, inline)
-                refusal = RequestError("The model's chat template would leave some of them out.", "messages")
+                refusal = _LEFT_OUT, "messages", "invalid_value"
             except RequestError as error:
-                refusal = error
-        raise refusal
+                refusal = str(error), error.param, error.code
+        raise RequestError(*refusal)
 
     def _write(self, request: Request, lays_out: bool, shape: Shape, inline: bool = False) -> str:
         """The prompt, up to where the answer goes on. `lays_out` leaves tools and calls to the template."""

@@ -35,6 +35,7 @@ def fulfil(outcome: Future[T], work: Callable[[], T]) -> None:
         outcome.set_result(work())
     except Exception as error:
         outcome.set_exception(error)
+        del outcome  # Its error leads back to this frame.
 
 
 def with_stack(size: int, work: Callable[[], T]) -> T:
@@ -52,5 +53,8 @@ def with_stack(size: int, work: Callable[[], T]) -> T:
             size //= 2
         else:
             thread.join()
-            return outcome.result()
+            try:
+                return outcome.result()
+            finally:
+                del outcome  # As in `fulfil`.
     return work()

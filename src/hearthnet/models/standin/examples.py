@@ -163,7 +163,7 @@ class _Writer:
             raise Unsupported('it uses "allOf" with several schemas')
         self._look(len(options))
         rest = {key: value for key, value in schema.items() if key != keyword}
-        failure = Unsupported(f'its "{keyword}" is empty')
+        failure = f'its "{keyword}" is empty'
         # Null first where the schema may recur, or a linked list would fill the whole depth.
         for option in sorted(options, key=lambda option: depth > 3 and option != {"type": "null"}):
             merged = rest | option
@@ -173,8 +173,8 @@ class _Writer:
             except Unsupported as error:
                 if self._work > MAX_WORK:
                     raise
-                failure = error
-        raise failure
+                failure = str(error)
+        raise Unsupported(failure)
 
     def _target(self, reference: str) -> Any:
         self._look(len(reference))

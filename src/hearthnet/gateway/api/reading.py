@@ -45,7 +45,7 @@ class Reader:
         try:
             with self._programs.guessing(http, body) as program:
                 asker = _asker(program, left)
-                small = len(body) < MAX_REQUEST_BYTES and body.count(b",") < MANY_VALUES
+                small = len(body) < MAX_REQUEST_BYTES and sum(map(body.count, b",[{")) < MANY_VALUES
                 parsed = work() if small else await self._aside(asker, work)
                 if not found.files:
                     return parsed

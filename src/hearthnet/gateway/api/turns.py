@@ -30,7 +30,10 @@ class Turns:
         self._busy = True
         working = asyncio.ensure_future(work())
         working.add_done_callback(self._on_done)
-        return await asyncio.shield(working)
+        try:
+            return await asyncio.shield(working)
+        finally:
+            del working  # Its error holds this frame, and so the request, until a collection of cycles.
 
     async def _wait(self, asker: Asker) -> None:
         line, called = self._lines.setdefault(asker.program, OrderedDict()), asyncio.Event()

@@ -207,7 +207,7 @@ With `BUSY_OPENINGS` and `SWAMPED_OPENINGS` out of reach, its five cases fail wi
 | Test | Change |
 |---|---|
 | `gateway/test_late.py`, a host that drips one token | Its second attempt now goes to an honest host. A complaint's random bytes moved the lot to the other dripper, and the first one's rest was over before the answer was |
-| `overlay/test_exchange.py`, `overlay/test_middles.py` and `routing/` | `HOST_BUSY` stands for the deleted `HOST_SWAMPED`, and `Crowding.LATE` is now what tolerates anything |
+| `overlay/test_exchange.py`, `overlay/test_middles.py` and `routing/` | `HOST_BUSY` stands for the deleted `HOST_SWAMPED`, and `Crowding.SWAMPED` is now what tolerates anything |
 | The routing simulator's `junk` | It reaches a door's whole quarter, and not 23% rounded down. Of 13 hosts that is three, not two |
 
 ## Borrowed pins

@@ -19,7 +19,6 @@ from hearthnet.lab.peak import COLLUDING
 from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN
-from hearthnet.relay.crowding import Crowds
 
 # A host's first turns a second, at the peak.
 RATE = 0.2
@@ -68,11 +67,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cheat", default="brag+picky+haggle")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
-    parser.add_argument("--no-complaints", action="store_true")
     parser.add_argument("--quick", action="store_true")
     given, waits, met = parser.parse_args(), [], Counter()
-    if given.no_complaints:
-        Crowds.complain = lambda *given: None
     for seed in given.seeds:
         _, stallers, readings = run(given.cheat, seed, *((8, 7, 0, 5) if given.quick else (40, 15, 70, 70)))
         waits += [each.pieces[0][0] - each.asked for each in readings]

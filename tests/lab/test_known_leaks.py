@@ -1,7 +1,5 @@
 """What Hearthnet is known to show, though it should not. Each has a page in journal/bugs."""
 
-from itertools import product
-
 import pytest
 
 from hearthnet.lab.network import Network
@@ -28,9 +26,8 @@ def test_an_entry_and_a_reader_cannot_link_a_query_by_its_timing():
 @known("they take what honest hosts decline, or are turned away from")
 def test_colluders_read_no_more_than_their_share_of_queries():
     """One run is within the limit at times."""
-    for seed, complaints in product([5, 6, 7], ["", "+frame"]):
-        cheat = "greedy+hoard+doors+widen" + complaints
-        figures = simulate("peak", warmup=20, seconds=36, seed=seed, cheat=cheat)
+    for seed in 5, 6, 7:
+        figures = simulate("peak", warmup=20, seconds=36, seed=seed, cheat="greedy+hoard+doors+widen")
         assert figures["readers"]["colluders_read_queries"] < 1.2 * COLLUDING
 
 

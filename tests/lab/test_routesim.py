@@ -67,12 +67,9 @@ def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat, seeds):
         assert simulate("peak", age=3600, seed=seed, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
 
 
-FRAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Anyone can complain of honest hosts")
-
-
-@pytest.mark.parametrize("cheat", ["modest+stall", pytest.param("modest+stall+frame", marks=FRAMED)])
-def test_stallers_lose_most_of_their_conversations(cheat):
-    figures = simulate("chat", hosts=80, warmup=60, load=0.5, cheat=cheat)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stall leaves no evidence")
+def test_stallers_lose_most_of_their_conversations():
+    figures = simulate("chat", hosts=80, warmup=60, load=0.5, cheat="modest+stall")
     assert figures["readers"]["colluders_read_conversations"] < 0.1
 
 

@@ -308,7 +308,7 @@ def test_relays_are_blamed_for_turning_away_only_a_share_that_tolerates_any_crow
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Paths, "strike", lambda paths, path: (struck.append(path), strike(paths, path)))
         Trial(network, large(), tolerates=tolerates).completes()
-    assert bool(struck) == (tolerates is Crowding.LATE)
+    assert bool(struck) == (tolerates is Crowding.SWAMPED)
 
 
 def test_a_round_that_follows_a_replacement_at_once_shares_no_relay_with_it(network):

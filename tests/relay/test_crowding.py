@@ -1,13 +1,16 @@
 """A door's measure of its hosts: whom it turns first turns away from, and what junk can make of that."""
 
 import random
+from itertools import product
 
 import pytest
 
 from hearthnet.lab.scripted import host_record
 from hearthnet.lab.world import World
 from hearthnet.overlay.wire.cells import Crowding
-from hearthnet.relay.crowding import COMPLAINT_SECONDS, MEMORY_SECONDS, SMALL_BYTES, Crowds
+from hearthnet.relay.core import HOUSEKEEPING_SECONDS
+from hearthnet.relay.crowding import MEMORY_SECONDS, SMALL_BYTES, Crowds
+from tests.audit.test_only_judging import only_judge
 from tests.gateway.rig import request, town
 
 
@@ -24,24 +27,11 @@ def door(hosts, rates, seconds=120):
     return world, crowds, passed
 
 
-def complain(crowds, hosts, accused, times=1):
-    for _ in range(times):
-        for host in accused:
-            crowds.complain(host)
-        crowds.review(hosts)
-
-
-def late(crowds, hosts):
-    return [host for host in hosts if crowds.admit(host, Crowding.SWAMPED)]
-
-
 @pytest.mark.parametrize("seed", range(10))
 def test_no_junk_makes_a_door_call_over_a_quarter_of_its_hosts_crowded(seed):
     lots = random.Random(seed)
     hosts = [host_record(number, "m", 2500) for number in range(lots.randint(1, 50))]
     _, crowds, _ = door(hosts, [lots.choice([0, 0.1, 0.1, 3, 20]) for _ in hosts], seconds=40)
-    for _ in range(seed):
-        complain(crowds, hosts, lots.sample(hosts, lots.randint(0, len(hosts) // 2)) + hosts[: seed % 4 * 3])
     said = [crowds.admit(host, Crowding.NONE) for host in hosts]
     assert said.count(None) >= 3 * len(hosts) / 4
 
@@ -58,73 +48,20 @@ def test_a_host_that_draws_a_crowd_gets_a_few_times_the_usual_openings_and_all_l
     assert crowds.admit(hosts[0], Crowding.NONE) is None
 
 
-def test_a_host_with_repeated_complaints_keeps_only_its_later_turns_until_they_fade():
-    hosts = [host_record(number, "m", 2500) for number in range(12)]
-    world, crowds, _ = door(hosts, [0] * 12, seconds=1)
-    complain(crowds, hosts, hosts[:1], times=2)
-    assert late(crowds, hosts) == hosts[:1] and not crowds.admit(hosts[0], Crowding.LATE)
-    world.run(COMPLAINT_SECONDS / 2)
-    crowds.review(hosts)
-    assert not late(crowds, hosts)
-
-
-def test_a_host_that_stops_serving_for_a_moment_is_still_late():
-    hosts = [host_record(number, "m", 2500) for number in range(12)]
-    _, crowds, _ = door(hosts, [0] * 12, seconds=1)
-    complain(crowds, hosts, hosts[:1], times=2)
-    crowds.review(hosts[1:])
-    crowds.review(hosts)
-    assert late(crowds, hosts) == hosts[:1]
-
-
-def test_one_mishap_that_ends_many_streams_makes_no_host_late():
-    hosts = [host_record(number, "m", 2500) for number in range(12)]
-    _, crowds, _ = door(hosts, [0] * 12, seconds=1)
-    complain(crowds, hosts, hosts[:1] * 16)
-    assert not late(crowds, hosts)
-
-
-def test_no_host_is_late_when_all_are_slow():
-    hosts = [host_record(number, "m", 2500) for number in range(12)]
-    _, crowds, _ = door(hosts, [1] * 12)
-    complain(crowds, hosts, hosts, times=10)
-    complain(crowds, hosts, hosts[:2], times=10)
-    assert not late(crowds, hosts)
-
-
-def test_a_host_is_allowed_fewer_complaints_for_few_shares_and_no_more_for_many():
-    hosts = [host_record(number, "m", 2500) for number in range(13)]
-    _, crowds, _ = door(hosts, [0.05, 50] + [1] * 11)
-    complain(crowds, hosts, hosts, times=5)
-    complain(crowds, hosts, hosts[1:2], times=8)
-    assert late(crowds, hosts) == hosts[:2]
-
-
-def test_a_host_with_the_usual_complaints_is_not_late_after_a_rest():
-    hosts = [host_record(number, "m", 2500) for number in range(12)]
-    _, crowds, _ = door(hosts, [1] * 12)
-    complain(crowds, hosts, hosts, times=3)
-    crowds.review(hosts[1:])
-    crowds.review(hosts)
-    assert not late(crowds, hosts)
-
-
-def test_false_complaints_make_a_fifth_late_at_most_and_then_no_other_host_busy():
-    hosts = [host_record(number, "m", 2500) for number in range(13)]
-    _, crowds, _ = door(hosts, [0] * 10 + [5] * 3, seconds=20)
-    complain(crowds, hosts, hosts[:6], times=10)
-    counts = []
-    for _ in range(10):
-        crowds.review(hosts)
-        counts.append(len(late(crowds, hosts)))
-        assert sum(bool(crowds.admit(host, Crowding.NONE)) for host in hosts) == counts[-1]
-    assert 2 <= sum(counts) / 10 <= len(hosts) / 5 and max(counts) <= len(hosts) / 4
-
-
 def test_idle_hosts_of_another_kind_make_no_host_look_crowded():
     members = [host_record(number, "m", 2500) for number in range(4)]
     others = [host_record(number, "m" * (1 + number % 2), 2500, member=number % 2) for number in range(4, 40)]
     assert door(members + others, [1] * 4 + [0] * 36)[2][:4] == [120] * 4
+
+
+def test_hosts_that_only_judge_make_no_writer_look_crowded():
+    network = town(hosts=20, relays=6)
+    hosts = list(network.hosts)
+    only_judge(network, hosts[8:])
+    for _ in range(6):
+        for relay, host in product(network.relays.values(), hosts[:8]):
+            assert not relay._crowds.admit(relay.ledger.roster.nodes[host], Crowding.NONE)
+        network.world.run(HOUSEKEEPING_SECONDS)
 
 
 OLD_LIMITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Limits date from the last review")

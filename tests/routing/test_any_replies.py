@@ -57,7 +57,7 @@ def test_whatever_is_said_a_search_keeps_its_invariants_and_leaves_nothing_behin
             believed = [each for each in new - failed if not readers[each][1]]
             assert host.id in readers or len(believed) < 3
             yield
-            if luck < 0.3 and choice.tolerates < Crowding.LATE:
+            if luck < 0.3 and choice.tolerates < Crowding.SWAMPED:
                 passes += 1
                 assert passes <= 2
                 route.turned_away(host)

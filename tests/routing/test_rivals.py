@@ -99,27 +99,6 @@ def test_a_query_that_has_met_a_queue_does_not_hedge(slots):
         assert not hedges(route)
 
 
-@pytest.mark.parametrize("queues", [0, 1, 2])
-def test_an_overdue_query_complains_once_of_its_first_host_unless_two_have_had_queues(queues):
-    (_, route, home, _), told = at_home(), []
-    route.tell_doors, host = told.append, home
-    for _ in range(queues):
-        route.declined(host, Busy(2.5))
-        host = route.next().host
-    route.overdue()
-    route.overdue()
-    assert told == [home] * (queues < 2)
-
-
-def test_no_complaint_shows_an_entry_that_a_decline_was_for_a_listed_text():
-    network, told = Network([host_record(n, "m", 2500) for n in range(30)]), []
-    network.widen(chat(DOCUMENT), 2)
-    route = network.route(chat(DOCUMENT))
-    route.tell_doors = told.append
-    route.declined(route.next().host, Busy(2.5, 2.5))
-    assert route._unpinned and not told
-
-
 def test_a_query_beyond_its_gateways_share_does_not_hedge():
     router = (network := Network([host_record(n, "m", 2500) for n in range(4)])).router()
     routes = [network.route(chat(f"hi {number}"), router) for number in range(5)]

@@ -112,7 +112,7 @@ def test_a_conversation_goes_straight_home_with_its_salt_and_moves_when_that_fai
     route = network.route(chat(DOCUMENT, "hello", "and?"), router, lambda host: host.id not in failed)
     second = route.next()
     assert (second.host, second.placement.salt) == (first.host, first.placement.salt)
-    assert second.tolerates is Crowding.LATE
+    assert second.tolerates is Crowding.SWAMPED
     failed.add(first.host.id)
     route.failed(first.host, heard=True)
     other = route.next()
@@ -156,9 +156,7 @@ def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped():
     assert served.total() == 3000 and served[slots.slot(0)] == served[slots.slot(1)] == 10
 
 
-@pytest.mark.parametrize(
-    ("crowding", "most"), [(Crowding.BUSY, 2), (Crowding.SWAMPED, 3), (Crowding.LATE, 3)]
-)
+@pytest.mark.parametrize(("crowding", "most"), [(Crowding.BUSY, 2), (Crowding.SWAMPED, 3)])
 @pytest.mark.parametrize("hosts", [1, 2, 9, 3000])
 @pytest.mark.parametrize("text", ["hi", DOCUMENT], ids=["unshared", "shared"])
 def test_doors_can_turn_a_query_away_only_a_few_times(crowding, most, hosts, text):

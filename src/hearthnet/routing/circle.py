@@ -43,7 +43,7 @@ class CircleRoute(Route):
         return super()._offer(host, text, held, top_speed)
 
     def _choose(
-        self, offer: Offer, tolerates: Crowding = Crowding.LATE, allowed_reading: float = 0.0
+        self, offer: Offer, tolerates: Crowding = Crowding.SWAMPED, allowed_reading: float = 0.0
     ) -> Choice:
         restoring = self._has_called * self._prompt.tokens / RESTORE_SPEED
         return super()._choose(offer._replace(reading=offer.reading + restoring), tolerates, allowed_reading)

@@ -23,7 +23,6 @@ WORDS = {
     "spoil": "Junk with false claims of the lot takes every honest host's room for pins.",
     "doors": "Relays, as doors, turn away every share that they may, except for colluding hosts.",
     "junk": "Gateways send lone shares, so that doors find as many honest hosts crowded as they can.",
-    "frame": "Gateways complain of honest hosts, so that doors find as many late as they can.",
 }
 
 

@@ -255,7 +255,7 @@ class Checkup:
             for host in hosts:
                 for route in self._route(entry, host):
                     path = Path(board, self, route, link)
-                    if path.open(host, self._share, Crowding.LATE, cells.BEGUN):
+                    if path.open(host, self._share, Crowding.SWAMPED, cells.BEGUN):
                         self._paths[path] = None
         self._tested = partial(done, len(hosts))
         self._then(TEST_SECONDS, self._tested)

@@ -11,8 +11,8 @@ from hearthnet.overlay.client.switchboard import Switchboard
 from hearthnet.overlay.wire import cells, onion
 from hearthnet.overlay.wire.cells import Crowding, Fault
 
-Content = Callable[[bytes], onion.Share | None]
-"""Makes what one path carries, given the key for its replies. A complaint carries nothing."""
+Content = Callable[[bytes], onion.Share]
+"""Makes what one path carries, given the key for its replies."""
 
 
 class PathListener(Protocol):

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import os
 import re
+import stat
 import sys
 
 from hearthnet.cli.chat_client import Chat, ChatError
@@ -19,7 +20,9 @@ _URL = re.compile(
 
 
 def register(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("question", nargs="*", help="ask this and leave; a - adds the text or PDF piped in")
+    parser.add_argument(
+        "question", nargs="*", help="ask this and leave; a last - adds the text or PDF piped in"
+    )
     add_dir(parser, "gateway")
     parser.add_argument("--url", help="the gateway, if not the folder's; HEARTHNET_API_KEY gives its key")
     parser.add_argument("--model", help="needed if the network has several")
@@ -65,9 +68,23 @@ def _find_gateway(args: argparse.Namespace) -> tuple[str, str, bytes]:
     return (parts["scheme"] or "http://") + parts["address"], key, b""
 
 
+def _is_redirected() -> bool:
+    """Whether standard input is a pipe or a file, and not a terminal or the null device."""
+    try:
+        mode = os.fstat(sys.stdin.fileno()).st_mode
+    except OSError:
+        return False
+    return stat.S_ISFIFO(mode) or stat.S_ISREG(mode)
+
+
 def _read_question(words: list[str], chat: Chat) -> str:
-    question = " ".join(word for word in words if word != "-")
-    if not words or "-" in words:
+    """A "-" stands for standard input only before or after the other words. Among them it is a minus."""
+    asked = words[words[:1] == ["-"] : len(words) - (words[-1:] == ["-"])]
+    question = " ".join(asked)
+    if words and asked == words:
+        if _is_redirected():
+            note("What is piped in is not sent. To send it, end the question with a -.")
+    else:
         try:
             question += "\n\n" + chat.text_of(sys.stdin.buffer.read())
         except UnicodeDecodeError:

@@ -410,6 +410,12 @@ def test_what_responses_can_not_honour_is_refused_by_name(fields, param):
     assert caught.value.param == param
 
 
+def test_a_request_that_should_only_warm_a_cache_is_refused_and_not_answered():
+    assert responses(prompt_cache_options={"prewarm": False, "ttl": "30m"}) == responses()
+    with pytest.raises(RequestError, match="prewarm"):
+        responses(prompt_cache_options={"prewarm": True})
+
+
 def places(value):
     """Every (container, key) in a JSON value."""
     keys = value if isinstance(value, dict) else range(len(value)) if isinstance(value, list) else ()

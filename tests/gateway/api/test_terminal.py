@@ -41,6 +41,20 @@ def test_one_question_gives_the_answer_on_stdout_and_its_facts_on_stderr(front, 
     assert query.request.messages[0].content == "Translate this:\n\ndé jà vu" and query.options.audit_always
 
 
+def test_a_minus_among_the_words_is_sent_and_input_that_is_not_sent_is_named(
+    front, monkeypatch, tmp_path, capsys
+):
+    (notes := tmp_path / "notes.txt").write_text("Pelican")
+    with notes.open() as redirected:
+        monkeypatch.setattr("sys.stdin", redirected)
+        assert main(["chat", "--url", front.url, "What", "is", "25", "-", "13"]) == 0
+        assert "is not sent" in capsys.readouterr().err
+        assert main(["chat", "--url", front.url, "-", "25", "-", "13"]) == 0
+        assert "is not sent" not in capsys.readouterr().err
+    asked = [each.request.messages[0].content for each in front.gateway.queries]
+    assert asked == ["What is 25 - 13", "25 - 13\n\nPelican"]
+
+
 @pytest.mark.parametrize("key", ["secret", "sécret", "ключ"])
 def test_the_folder_gives_the_address_and_key(open_front, tmp_path, capsys, key):
     front = open_front(api_key=key)

@@ -58,6 +58,7 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
     sent = {name: body.peek(name) or absent for name, absent in _ECHOED.items()}
     body.refuse({"conversation": (), "prompt": ()}, "Send the text in 'input' and 'instructions'.")
     body.refuse({"background": (False,), "truncation": ("disabled",), "context_management": ()})
+    body.child("prompt_cache_options").refuse({"prewarm": (False,)}, "Ask for one token instead.")
 
     # All values but one ask for more about things that never occur here, such as reasoning and searches.
     included = body.take("include") or []

@@ -41,7 +41,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Quotes](quotes.md) | One round of quotes, prices on room, and moves in think time, in place of that search. Replaced by lots. |
 | [Routing by lot](routing-by-lot.md) | Lots and a short patience in place of quotes, and what that costs honest hosts |
 | [Races](races.md) | Ask three hosts at once after a failure. Moves by lot lost. |
-| [Complaints at doors](complaints-at-doors.md) | Stallers lose their first turns, and what false complaints can do |
+| [Complaints at doors](complaints-at-doors.md) | Replaced. Stallers lost their first turns, unless colluders complained falsely |
+| [Deleting complaints](deleting-complaints.md) | Colluders chose whether complaints helped, so doors take no one's word |
 | [One rule for hedging](hedging.md) | One due time for a first token, in place of that table, and what earlier hedges would cost in readers |
 | [The bulletin](the-bulletin.md) | Hosts ask the ledger for slots, which wither by a formula |
 | [Doors turn first turns away](doors-turn-away.md) | A door's own count, in place of busy marks for all |

@@ -1,5 +1,7 @@
 # Complaints at doors
 
+**Replaced: [complaints at doors were deleted](deleting-complaints.md).** This page tells of commit `e990cdb1`.
+
 **Stallers now lose about three quarters of their conversations, unless colluders also complain of honest hosts.** Then nothing is gained, and little lost. The target of 1.0 s is missed.
 
 ## The problem

@@ -10,3 +10,4 @@ One flipped bit turns 11 into 3, 9, 10 or 15, and never into 1, the format witho
 
 | Work | On the wire | Stored |
 |---|---|---|
+| [Deleting complaints](deleting-complaints.md) | An `Onion` always has a share, and `tolerates` goes up to 2 | Nothing |

@@ -102,6 +102,8 @@ for another bug.
 
 ## Fixed
 
+- [The terminal chat dropped a minus, or what was piped in](terminal_chat_drops_a_minus_or_what_is_piped_in.md)
+- [A request to warm the cache was answered](prewarm_is_ignored_and_an_answer_is_written.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [A resting host is told no secret](a-resting-host-is-told-no-secret.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)

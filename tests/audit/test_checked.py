@@ -13,6 +13,7 @@ from hearthnet.lab.cheats import build_host
 from hearthnet.ledger.records import Age
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state import ageing
+from hearthnet.ledger.state.transactions import Finding, Opinion, encode_transaction
 from hearthnet.models.engine import Busy
 from hearthnet.models.standin import STANDIN_SMALL
 from hearthnet.models.standin.engine import _Writing
@@ -52,6 +53,19 @@ def test_a_dropped_cheat_completes_no_answer_under_new_keys(whole):
         assert not completed(town, cheat)
     assert town.honest_unharmed()
     assert all_completed(town) or not whole, "what was not shown starts over at another host"
+
+
+def test_a_returned_cheat_completes_no_wrong_answer():
+    town = Town("wary", audit_rate=0.0, epoch_seconds=60)
+    (cheat,), ledger = town.cheats, town.gateway.ledger
+    for juror in town.jury(cheat).jurors:
+        finding = Finding(ledger.roster.epoch.number, cheat, bytes(32), Opinion.BLUNDER)
+        ledger.submit(encode_transaction(ledger.roster.network, town.keys[juror.id], finding))
+    assert town.world.run_until(partial(town.is_out, cheat), 30)
+    assert town.world.run_until(lambda: serving(town.node(cheat)), 200)
+    read = town.hosts[cheat].queries
+    town.load(20)
+    assert not completed(town, cheat) and town.hosts[cheat].queries > read
 
 
 def test_while_cheats_cycle_through_keys_a_new_keys_text_is_not_shown_and_no_query_fails():

@@ -29,7 +29,7 @@ def lottery(hosts=(), **parameters):
     roster.founded, roster.parameters = -NEWCOMER_MS, Parameters(**parameters)
     watchers = []
     ledger = SimpleNamespace(roster=roster, time=0, watch=watchers.append, watchers=watchers)
-    return Lottery(World(1).machine("gateway"), ledger, busy=lambda: True), ledger
+    return Lottery(World(1).machine("gateway"), ledger), ledger
 
 
 def share_drawn(drawer, node, answer=ANSWER, cancelled=False):
@@ -39,7 +39,7 @@ def share_drawn(drawer, node, answer=ANSWER, cancelled=False):
 
 @pytest.mark.parametrize(
     ("node", "rate"),
-    [(host(verified_at=0), 0.25), (host(member=False), 0.1), (host(), 0.025), (host(suspect=True), 0.25)],
+    [(host(verified_at=0), 0.25), (host(member=False), 1 / 3), (host(), 0.025), (host(suspect=True), 0.25)],
 )
 def test_the_rate_follows_age_and_membership_unless_the_network_fixes_it(node, rate):
     assert share_drawn(lottery()[0], node) == pytest.approx(rate, rel=0.3)

@@ -11,6 +11,7 @@ from hearthnet.audit.escalation import Result
 from hearthnet.cli import pause
 from hearthnet.host.core import Host
 from hearthnet.ledger.records import Standing
+from hearthnet.ledger.refusals import least_writers
 from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Abstain, OnlyJudge
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -20,7 +21,7 @@ from tests.audit.support import Town, question
 from tests.audit.test_agents import overhear
 from tests.audit.test_circles import agent, circle
 from tests.audit.test_innocents import Agitator
-from tests.gateway.rig import completed, lost_to, request, tool_request, under_way
+from tests.gateway.rig import completed, lost_to, request, route_to, tool_request, under_way
 from tests.ledger.book_rig import Rig
 from tests.overlay.test_choice import club
 
@@ -41,7 +42,7 @@ def leave(network, hosts):
 
 def test_hosts_that_only_judge_keep_a_night_open_that_their_absence_closes():
     town = Town(hosts=20, audit_rate=0.0)
-    writers, judges, sleepers = town.honest[:2], town.honest[2:14], town.honest[14:]
+    writers, judges, sleepers = town.honest[:7], town.honest[7:14], town.honest[14:]
     leave(town, sleepers)
     only_judge(town, judges)
     heard = overhear(town)
@@ -54,14 +55,16 @@ def test_hosts_that_only_judge_keep_a_night_open_that_their_absence_closes():
     assert lost_to("no_jury", town, town.ask(request())) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing bounds colluders' share of writers")
-def test_colluders_write_under_half_of_a_night_that_judges_keep_open():
+@pytest.mark.parametrize("writers", [4, 6, 9])
+def test_colluders_write_under_half_of_a_night_that_judges_keep_open(writers):
     town = Town(hosts=20, audit_rate=0.0)
-    colluders = town.honest[:3]
-    only_judge(town, town.honest[4:])
+    colluders, roster = town.honest[:3], town.gateway.ledger.roster
+    only_judge(town, town.honest[writers:])
     readings = [town.ask(request(f"Night {seed}", seed, max_tokens=5)) for seed in range(40)]
     town.finish(*readings)
     assert sum(town.hosts[each].queries for each in colluders) < len(readings) / 2
+    lacks = [f"member hosts that take queries: it needs {7 - writers} more"] * (writers < 7)
+    assert census(roster).lacks == lacks and lost_to("no_jury", town, *readings) == 40 * len(lacks)
 
 
 def test_an_answer_under_way_completes_at_its_host():
@@ -119,7 +122,8 @@ def test_as_many_as_status_says_keep_answers_and_calls_going_and_one_fewer_stops
     answers, held = (must_stay(roster, STANDIN.name, held) for held in (False, True))
     # The worst for this user: beside one writer, those stay who may not read its prompts.
     *others, writer = sorted(network.hosts, key=lambda host: may_read(roster.nodes[host]))
-    only_judge(network, others)
+    only_judge(network, others[least_writers(roster) - 1 :])
+    route_to(network, writer)
     leave(network, others[held - 1 :])
     assert completed(network, network.ask(tool_request())).hosts == (writer,)
     leave(network, others[answers - 1 :])
@@ -132,7 +136,7 @@ def test_as_many_as_status_says_keep_answers_and_calls_going_and_one_fewer_stops
 def test_as_many_writers_as_status_says_serve_a_user_whose_entries_they_run(people, relays):
     network = club(people, relays)
     roster, may_read = network.gateway.ledger.roster, network.gateway.client.exposure().may_read
-    writers = int(re.search(r"(\d+) of them must serve it", night_lines(roster)[0])[1])
+    writers = int(re.search(r"(\d+) of them must (serve it|take queries)", night_lines(roster)[0])[1])
     hosts = sorted(network.hosts, key=lambda host: may_read(roster.nodes[host]))
     only_judge(network, hosts[writers:])
     leave(network, hosts[must_stay(roster, STANDIN.name, held=False) :])

@@ -164,10 +164,10 @@ def test_no_answer_completes_under_a_head_that_wrong_dates_could_make_30_s_old()
     network = town()
     reading, _ = under_way(network, request(max_tokens=1400))
     ledger = network.gateway.ledger
-    network.world.run(8)
+    network.world.run(12)
     ledger.on_message = lambda link, message: None
     assert network.world.run_until(lambda: reading.endings or reading.query.state is State.CHECKING, 60)
-    assert ledger.heard_within(28) and not ledger.heard_within(30 - 2 * CLOCK_TOLERANCE_MS / 1000)
+    assert ledger.heard_within(24) and not ledger.heard_within(30 - 4 * CLOCK_TOLERANCE_MS / 1000)
     assert not reading.endings
 
 

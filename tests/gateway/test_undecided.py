@@ -11,7 +11,6 @@ from hearthnet.audit.messages import AT_WORK, PETITIONS, Ping
 from hearthnet.audit.probation import Probation
 from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState, Completion, Options, State
-from hearthnet.gateway.query import Query
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
@@ -282,15 +281,14 @@ def test_requests_that_all_jurors_doubt_bring_no_deadlock():
 @pytest.mark.parametrize(("doubted", "refused"), [(3, False), (4, True)])
 def test_doubts_that_too_few_jurors_are_there_to_lift_leave_most_hosts_in_use_or_refuse(doubted, refused):
     network = Network(1, 10, 7, profile="instant").start()
-    network.gateway.ledger.roster.peak = 20  # A deep night.
+    network.gateway.ledger.roster.highest = 20  # A deep night.
     for host in list(network.hosts)[:doubted]:
         network.gateway.auditor.probations.impose(host, Probation.DOUBTED)
     ending = ask_in_turn(network, 1)[0].endings[0]
     assert isinstance(ending, Completion) != refused
-    assert not refused or ending.message.startswith("Most hosts of standin are doubted")
+    assert not refused or ending.message.startswith("Too many hosts of standin are doubted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway can't tell it from a cheat's friend")
 def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
     network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
     nodes, may_read = network.gateway.ledger.roster.nodes, network.gateway.client.exposure().may_read
@@ -300,11 +298,12 @@ def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
         done(Grade.DOUBT) or nothing if job.transcript.terms.host == victim else grade(job, done)
     )
     network.gateway.auditor.probations.impose(victim, Probation.DOUBTED)
-    assert victim in {each.endings[0].hosts[0] for each in ask_in_turn(network, 40)}
+    endings = [each.endings[0] for each in ask_in_turn(network, 40)]
+    assert network.hosts[liar].queries <= len(endings) / 3
+    assert liar.hex()[:8] in endings[-1].message
 
 
-@pytest.mark.parametrize("accepted", [True, False], ids=["shrunk", "faded"])
-def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline(accepted):
+def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline():
     network = Network(1, 10, 8, profile="instant", parameters=Parameters(audit_rate=1.0)).start()
     roster, colluders = network.gateway.ledger.roster, list(network.hosts)[:3]
     grade_as(network, dict.fromkeys(colluders, Grade.DOUBT))
@@ -317,23 +316,12 @@ def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline(a
         return [completed(network, each).hosts[0] for each in readings]
 
     roster.highest = 40
+    for asked in request(max_tokens=5), tool_request():
+        assert "shrink" in failed(network, network.ask(asked)).message
+    assert not any(host.queries for host in network.hosts.values())
+    roster.highest = roster.peak
     writers(600)
-    if accepted:
-        roster.highest = roster.peak
     assert sum(host in colluders for host in writers(200)) < 120
-    if not accepted:
-        assert "shrink" in failed(network, network.ask(tool_request())).message
-
-
-def test_a_probations_pass_after_a_long_decline_releases_no_answer_that_turns_out_to_be_held(monkeypatch):
-    network = Network(1, 10, 8, profile="instant").start()
-    network.gateway.ledger.roster.highest = 60
-    for host in network.hosts:
-        network.gateway.auditor.probations.impose(host, Probation.DOUBTED)
-    assert completed(network, network.ask(request(max_tokens=5))).audit is AuditState.PASSED
-    monkeypatch.setattr(Query, "_held", True)
-    reading = network.ask(request(max_tokens=5), Options(whole=True))
-    assert failed(network, reading).code == "answer_unchecked" and not reading.text
 
 
 @pytest.mark.parametrize("juror", ["frame", "mute"])

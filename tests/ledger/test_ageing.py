@@ -142,6 +142,20 @@ def test_an_old_keys_conviction_has_the_others_checked_for_a_week_over_the_membe
     assert not any(young(rig.node(name)) for name in others)
 
 
+@pytest.mark.parametrize(("answers", "lead"), [(YOUNG_ANSWERS - 1, 2), (YOUNG_ANSWERS, 6)])
+def test_a_young_keys_conviction_has_young_keys_count_as_new_for_a_while_and_no_old_one(answers, lead):
+    rig = with_guests("old", "spent", "saved", "late")
+    serve(rig, ["old"], PEAK, EPOCHS)
+    serve(rig, ["saved"], PEAK, 1)
+    serve(rig, ["spent"], answers, 1)
+    rig.rule("spent", Opinion.FAIL)
+    assert [lead_by_age(rig.node(name)) for name in ("old", "saved")] == [0, lead]
+    serve(rig, ["late"], PEAK, 1)
+    assert [lead_by_age(rig.node(name)) for name in ("old", "saved", "late")] == [0, lead, lead]
+    rig.next_epoch(2)
+    assert [lead_by_age(rig.node(name)) for name in ("old", "saved", "late")] == [0, 2, 2]
+
+
 def test_keys_that_are_spent_together_each_add_their_time_up_to_two_days():
     rig = with_guests(*(guests := names("guest", 4)), hosts=7)
     serve(rig, guests, PEAK, 4 * EPOCHS)

@@ -5,6 +5,7 @@ from hearthnet.ledger.jury import NEWCOMER_MS, audit_rate, jury
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import Watched, serving
 from hearthnet.ledger.state import draft
+from hearthnet.ledger.state.ageing import lead_by_record
 from hearthnet.ledger.state.transactions import Dispute, Leave, Opinion, decode_transaction
 from tests.ledger.book_rig import Rig, key, names
 
@@ -86,7 +87,7 @@ def test_a_host_cannot_lower_its_audit_rate_by_any_number_of_passes():
         assert not rig.rule("guest", Opinion.PASS).used
         rates.append([audit_rate(rig.roster, rig.node(name), rig.time) for name in ("h0", "friend", "guest")])
         rig.next_epoch()
-    assert rates == [[0.25] * 3] * 3 + [[0.025, 0.25, 0.25]] + [[0.025, 0.025, 0.1]] * 3
+    assert rates == [[0.25, 0.25, 1 / 3]] * 3 + [[0.025, 0.25, 1 / 3]] + [[0.025, 0.025, 1 / 3]] * 3
 
 
 def test_vouchers_lose_their_seats_even_after_the_verdict(rig):
@@ -196,6 +197,54 @@ def test_a_suspended_host_returns_behind_new_doors():
     rig.rule("h0", Opinion.SILENT)
     rig.next_epoch(2)
     assert len(set(rig.node("h0").doors) - set(before)) >= 3
+
+
+def sit_out(rig, host):
+    """Returns the epochs until the suspended host has passed a new challenge."""
+    began = rig.roster.epoch.number
+    while rig.standing(host) is Standing.SUSPENDED:
+        rig.next_epoch()
+    rig.rule(host, Opinion.ADMIT)
+    return rig.roster.epoch.number - began
+
+
+@pytest.mark.parametrize("opinion", [Opinion.BLUNDER, Opinion.PROBE_DOUBT])
+def test_a_host_that_was_suspended_for_wrong_answers_returns_checked_for_as_long_as_its_term(opinion):
+    rig, terms, checks = Rig(hosts=20), [], []
+    for _ in range(3):
+        rig.rule("h0", opinion)
+        terms.append(sit_out(rig, "h0"))
+        began = rig.roster.epoch.number
+        while lead_by_record(rig.follower.nodes[key("h0").id]) == 2:
+            rig.next_epoch()
+        checks.append(rig.roster.epoch.number - began)
+    assert terms == checks == [2, 3, 5] and serving(rig.node("h0"))
+
+
+def test_a_host_cannot_sit_its_checks_out():
+    rig = Rig(hosts=20)
+    rig.rule("h0", Opinion.BLUNDER)
+    sit_out(rig, "h0")
+    rig.leave("h0")
+    rig.next_epoch(8)
+    assert not rig.listed("h0")
+    rig.block(rig.joining("h0"))
+    assert lead_by_record(rig.node("h0")) == 2
+
+
+def test_silence_brings_no_checks_and_forestalls_none():
+    rig = Rig(hosts=20)
+    rig.rule("h0", Opinion.SILENT)
+    assert not lead_by_record(rig.node("h0"))
+    rig.block(*rig.findings("h0", Opinion.FAIL, rig.jurors("h0")[: rig.jury("h0").bar - 1]))
+    assert rig.standing("h0") is Standing.SUSPENDED and lead_by_record(rig.node("h0")) == 2
+
+
+def test_terms_go_on_doubling_past_a_week():
+    rig = Rig(hosts=20)
+    rig.book._tables.accounts[host] = replace(rig.book._tables.accounts[host := key("h0").id], suspensions=12)
+    rig.rule("h0", Opinion.BLUNDER)
+    assert f"about {10 << 12} min" in rig.verdicts[-1].reason
 
 
 def test_short_epochs_leave_time_to_judge():

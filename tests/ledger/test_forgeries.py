@@ -179,14 +179,13 @@ def test_an_outage_of_any_length_hides_no_colluders():
     assert rig.roster.peak < 105
 
 
-def test_held_answers_are_refused_after_a_long_decline_until_the_founders_accept_it():
+def test_queries_are_refused_after_a_long_decline_until_the_founders_accept_it():
     rig, _, honest = halved(days=28)
     rig.leave(*honest[40:])
     roster, vote = rig.follower, f"hearthnet network shrink --hosts {rig.roster.peak}"
-    assert not refusal(roster, MODEL.name) and not lack_of_readers(roster, rig.node("h0"), lambda _: True, 2)
-    assert (cause := lack_of_readers(roster, rig.node("h0"), lambda _: True)).endswith(vote)
-    assert cause in census(roster).advice
+    assert (cause := refusal(roster, MODEL.name)).endswith(vote) and cause in census(roster).advice
     rig.decree(Shrink(0, roster.peak))
+    assert not refusal(roster, MODEL.name)
     assert releases(rig, "h0") and not any("shrink" in line for line in census(roster).advice)
 
 
@@ -197,11 +196,12 @@ def test_a_club_that_slowly_loses_most_members_is_served_and_passes_no_forgery(m
     while len(honest) > 4:
         rig.leave(honest.pop())
         rig.next_epoch(7)
-        assert refusal(rig.follower, MODEL.name) is None
+        cause = refusal(rig.follower, MODEL.name)
+        assert "network shrink" in cause if 10 * rig.roster.present <= 3 * members else cause is None
         for host in colluders[:1]:
             assert forgery_odds(rig, host, colluders) <= TARGET or not releases(rig, host)
     rig.decree(Shrink(0, rig.roster.present))
-    assert releases(rig, honest[0])
+    assert releases(rig, honest[0]) and not refusal(rig.follower, MODEL.name)
 
 
 def test_the_highest_peak_outlasts_a_restart_and_a_recovery_and_holds_for_conversations():
@@ -215,7 +215,6 @@ def test_the_highest_peak_outlasts_a_restart_and_a_recovery_and_holds_for_conver
     assert mark.least_lead == len(colluders)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Verdicts go by a peak that fades")
 def test_colluders_who_outlast_a_long_decline_keep_no_cheat_listed():
     rig, _, honest = halved(days=28)
     rig.leave(*honest[25:])

@@ -101,7 +101,7 @@ def test_waiting_does_not_hand_the_queries_to_those_who_are_left():
     bring_in(rig, everyone[50:])
     rig.leave(*everyone[22:])
     rig.next_epoch(120)
-    assert closure(rig.follower) is None and "lately been 100" in refusal(rig.follower, MODEL.name)
+    assert closure(rig.follower) is None and "once had 100" in refusal(rig.follower, MODEL.name)
     rig.decree(Shrink(hosts=22))
     assert len(served(rig)) == 22
 

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from hearthnet.audit.escalation import JurorState, Result
-from hearthnet.audit.lottery import IDLE_RATE
+from hearthnet.ledger.jury import UNINVITED_RATE
 from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.transactions import Opinion
@@ -54,13 +54,7 @@ def test_one_founders_guests_do_not_block_a_drop(silent):
 @pytest.mark.parametrize("load", [0.1, 0.02, known(0.005, "A spent key costs time, and not answers")])
 def test_a_cheat_that_ages_its_own_keys_spoils_under_1_in_1000_of_a_quiet_networks_answers(load):
     """An old key spoils about 16 answers if a tenth are audited, and fewer in proportion."""
-    assert 1.6 / IDLE_RATE * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
-
-
-@pytest.mark.parametrize("load", [0.1, known(0.02, "A gateway with an open case audits only a tenth")])
-def test_aged_keys_spoil_under_1_in_1000_answers_of_gateways_that_are_never_idle(load):
-    """An old key spoils about 16 of their answers."""
-    assert 16 * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
+    assert 1.6 / UNINVITED_RATE * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
 
 
 @pytest.mark.parametrize("lead", [2, known(6, "A held answer has six readers beside its writer")])

@@ -15,12 +15,16 @@ from hearthnet.lab import operators
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import rest
+from hearthnet.ledger.jury import jury
+from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import (
     AddKey,
     Decree,
     Expel,
+    Finding,
     Invite,
+    Opinion,
     Privacy,
     Restrict,
     encode_transaction,
@@ -286,6 +290,24 @@ def test_no_stranger_and_no_expelled_member_is_told_the_secret(monkeypatch):
     assert not any(
         secret.seed in data for it in network.machines.values() for data in it.store.synced.values()
     )
+
+
+def test_a_dropped_cheats_relay_is_told_no_later_secret(monkeypatch):
+    network = Network(1, 7, 7, profile="instant", shared_operators=True).start()
+    roster = ledger_of(network).roster
+    host = roster.nodes[next(iter(network.hosts))]
+    (relay,) = (each for each in network.relays if roster.nodes[each].operator == host.operator)
+    for juror in jury(roster, roster.epoch.number, host).jurors:
+        finding = Finding(roster.epoch.number, host.id, bytes(32), Opinion.FAIL)
+        ledger_of(network).submit(encode_transaction(roster.network, network.keys[juror.id], finding))
+    assert network.world.run_until(lambda: roster.nodes[host.id].standing is Standing.DROPPED, 30)
+    sent = record_sends(monkeypatch)
+    make_private(network)
+    network.world.run(MINUTE)
+    secret = [*network.relays.values()][-1].keyring.secret
+    told = {link.peer for link, message in sent if secret.seed in message}
+    assert told == {node.key.id for node in members(network)} - {host.id, relay}
+    assert not network.relays[relay].keyring.secret
 
 
 def test_all_show_one_key_on_anonymous_links_and_a_proof_is_of_no_use_on_another_link(monkeypatch):

@@ -220,7 +220,6 @@ def saved(path, *system, **options):
     return path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reservation outranks a block of any age")
 def test_a_block_covers_a_longer_text_that_was_reserved_before_it(file, tmp_path):
     longer = saved(tmp_path / "longer.json", "Be brief.", SECRET)
     declare(network := town(hosts=6, relays=4), FORMS["second"])

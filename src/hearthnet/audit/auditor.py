@@ -27,7 +27,7 @@ from hearthnet.ledger.jury import jury, may_spare, pool_of, readers_can_suspend
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import Change, serving
-from hearthnet.ledger.state.ageing import CHECKED_LEAD, lead_by_age, young
+from hearthnet.ledger.state.ageing import CHECKED_LEAD, lead_by_record, young
 from hearthnet.ledger.state.transactions import Finding, Opinion
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.ledger.view import Ledger
@@ -72,7 +72,7 @@ class Auditor:
     def __init__(self, runtime: Runtime, ledger: Ledger, client: Client) -> None:
         names = ("cases", "hearings", "complaints", "passed", "failed", "undecided")
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
-        self.lottery = Lottery(runtime, ledger, self._has_cases)
+        self.lottery = Lottery(runtime, ledger)
         self.polls = Polls(client)
         self.probations = Probations(lambda operator: ledger.roster.is_expelled(operator))
         self.deadlocks = Deadlocks(runtime, ledger, self.probations)
@@ -127,14 +127,14 @@ class Auditor:
             cases = self._cases.get(host_id, ())
             doubted = probation is Probation.DOUBTED or any(case.doubted for case in cases)
             # The absence that left its case undecided would otherwise stop plain answers with the held ones.
-            if host and not doubted and lack_of_readers(roster, host, exposure.may_read, plain=True):
-                return max(self._checked_lead(host, exposure), lead_by_age(host))
+            if host and not doubted and lack_of_readers(roster, host, exposure.may_read):
+                return max(self._checked_lead(host, exposure), lead_by_record(host))
             return HELD_LEAD
         if host is None:
             return CHECKED_LEAD
         # Guard: test_a_dropped_cheat_completes_no_answer_under_new_keys
-        if young(host):
-            return lead_by_age(host)
+        if lead := lead_by_record(host):
+            return lead
         # Guard: test_a_marked_answer_passes_two_jurors_before_it_completes
         if marked or not readers_can_suspend(roster, host, exposure.may_read):
             return self._checked_lead(host, exposure)
@@ -190,10 +190,10 @@ class Auditor:
         """Whether jurors have room for a new conversation of this length."""
         return bool(self.trusted) or self.polls.has_room(model, tokens)
 
-    def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD, plain: bool = False) -> bool:
+    def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
         roster = self._ledger.roster
-        return not lack_of_readers(roster, host, exposure.may_read, lead, away=self._seems_away, plain=plain)
+        return not lack_of_readers(roster, host, exposure.may_read, lead, away=self._seems_away)
 
     def misses_readers(self, host: Node, exposure: Exposure) -> bool:
         """Whether many who may read this prompt seem to be away at once, as they do behind hung relays."""
@@ -205,7 +205,7 @@ class Auditor:
         new = not host.member and host.age is Age.NEW
         if probation is Probation.DOUBTED or (new and self.lottery.keys_are_cycling):
             return True
-        return bool(probation or young(host)) and len(self._readers(host, exposure)) == 2
+        return bool(probation or lead_by_record(host)) and len(self._readers(host, exposure)) == 2
 
     def review(
         self, transcript: Transcript, exposure: Exposure, decided: Decided, cancelled: bool = False
@@ -249,7 +249,7 @@ class Auditor:
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
         plan = replace(self._plan(request.model, kept.salt, exposure), operator=operator, deadline=deadline)
-        plan = replace(plan, lead=lead, plain=plain, placement=kept)
+        plan = replace(plan, lead=lead, placement=kept)
         plan = replace(plan, shown=shown, foreseen=foreseen, urgent=not spare)
         if self.trusted and not plain:
             # Another host's answer would wait for the same jurors, so it can't start over either.
@@ -309,7 +309,7 @@ class Auditor:
         return 1 if lone else CHECKED_LEAD
 
     def _awaits_room(self, host: Node) -> bool:
-        return young(host) and not self.has_room()
+        return bool(lead_by_record(host)) and not self.has_room()
 
     def _seems_away(self, juror: Node) -> bool:
         return self._client.health.away(juror.id)

@@ -1,4 +1,4 @@
-"""Doubts that no verdict settles may take only a minority of a model's writers out of a gateway's use.
+"""Doubts that no verdict settles may take only a minority of a model's writers out of use, and none of three.
 
 A doubted host completes nothing until jurors pass it, so its queries go to others. If jurors can't pass it,
 whoever doubts every host but its friends would have those write, and so read, every answer. The gateway can't
@@ -19,6 +19,7 @@ from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import offering, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.runtime import Runtime
+from hearthnet.overlay.client.choice import FEWEST_READERS
 from hearthnet.overlay.client.exposure import Exposure
 
 # How long a tie stands. Honest jurors can differ by chance, and each new try shows a liar a few prompts.
@@ -59,20 +60,20 @@ class Deadlocks:
 
         nodes = self._ledger.roster.nodes
         doubted = list(filter(writes, filter(None, map(nodes.get, self._probations.doubted()))))
-        if not _are_most(doubted, filter(writes, nodes.values())):
+        if not _are_many(doubted, filter(writes, nodes.values())):
             return None
         causes = {host: cause for host in doubted if (cause := self._cause(host, exposure))}
-        if not _are_most(causes, filter(writes, nodes.values())):
+        if not _are_many(causes, filter(writes, nodes.values())):
             return None
         return (
-            f"Most hosts of {model} are doubted, and jurors can't clear them. Queries are refused, since "
+            f"Too many hosts of {model} are doubted, and jurors can't clear them. Queries are refused, since "
             f"whoever doubts them could otherwise read every prompt. {next(iter(causes.values()))}"
         )
 
     def _cause(self, host: Node, exposure: Exposure) -> str | None:
         """Why jurors can't clear this doubted host, if they can't."""
         roster = self._ledger.roster
-        if lack_of_readers(roster, host, exposure.may_read, plain=True):
+        if lack_of_readers(roster, host, exposure.may_read):
             return "Too few jurors are present. Service resumes by itself when more return."
         jurors = filter(exposure.may_read, bench(roster, roster.epoch.number, host).jurors)
         readers, tie = {juror.id for juror in jurors if serving(juror)}, self._ties.get(host.id)
@@ -85,11 +86,11 @@ class Deadlocks:
         )
 
 
-def _are_most(hosts: Iterable[Node], writers: Iterable[Node]) -> bool:
-    """By operator. It reads only as many `writers` as it must, since each query asks."""
+def _are_many(hosts: Iterable[Node], writers: Iterable[Node]) -> bool:
+    """Most by operator, or any of three, where the doubter would write half. It reads as few as it can."""
     count, seen = len({host.operator for host in hosts}), set[bytes]()
     for writer in writers if count else ():
         seen.add(writer.operator)
-        if len(seen) >= 2 * count:
+        if len(seen) >= max(2 * count, FEWEST_READERS + 1):
             return False
     return bool(count)

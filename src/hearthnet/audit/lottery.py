@@ -3,7 +3,7 @@
 import re
 import zlib
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from hearthnet.ledger.jury import MEMBER_RATE, UNINVITED_RATE, audit_rate
 from hearthnet.ledger.records import Node, Standing
@@ -23,11 +23,8 @@ ALARM_MIN_DROPS = 3
 # Cheats are taken to be cycling through keys once uninvited hosts are convicted at this share of the members
 # within that time. Fewer fail under 1 query in 200.
 CYCLING_SHARE = 0.1
-# The least rate for an uninvited host while the gateway has no open case. A cheat can age keys with its own
-# queries, so what each spoils weighs most in a quiet network. Auditing all made queries wait at the peak.
-IDLE_RATE = 1 / 3
 
-assert MEMBER_RATE < ALARM_RATE <= UNINVITED_RATE < IDLE_RATE
+assert MEMBER_RATE < ALARM_RATE <= UNINVITED_RATE
 
 # Text that deflates to less is a loop. Prose gives a half, code a quarter, a loop a twentieth.
 _LOOP_RATIO = 0.12
@@ -54,10 +51,9 @@ class _Wave:
 
 
 class Lottery:
-    def __init__(self, runtime: Runtime, ledger: Ledger, busy: Callable[[], bool]) -> None:
+    def __init__(self, runtime: Runtime, ledger: Ledger) -> None:
         self._runtime = runtime
         self._ledger = ledger
-        self._busy = busy
         self._alarm, self._cycling = _Wave(ALARM_SHARE), _Wave(CYCLING_SHARE)
         ledger.watch(self._count_convictions)
 
@@ -82,10 +78,8 @@ class Lottery:
         """Without the floor that founders may have voted."""
         roster, time = self._ledger.roster, self._ledger.time
         rate = audit_rate(roster, host, time)
-        if roster.parameters.audit_rate is not None:
-            return rate
-        alarmed, idle = time < self._alarm.until, not (host.member or self._busy())
-        return max(rate, ALARM_RATE * alarmed, IDLE_RATE * idle)
+        alarmed = time < self._alarm.until and roster.parameters.audit_rate is None
+        return max(rate, ALARM_RATE * alarmed)
 
     def _is_odd(self, transcript: Transcript, cancelled: bool) -> bool:
         request, answer = transcript.terms.request, transcript.answer

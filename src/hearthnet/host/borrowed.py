@@ -138,7 +138,7 @@ class Borrowed:
         text, entry = self._held.get(key), self._listing(key)
         if not (text and entry and entry.text == text.name):
             return None
-        return None if is_blocked(self._ledger.roster.bulletin, entry.tag, text.name, text.parts) else text
+        return None if is_blocked(self._ledger.roster.bulletin, text.parts) else text
 
     def _keep(self, key: bytes, request: Request) -> _Text | None:
         """The key's text, if the request begins with it."""
@@ -150,7 +150,7 @@ class Borrowed:
         if not (text := self._current(key)):
             self._forget(key)
             parts = blocking_tags(cut := end.cut(request))
-            if is_blocked(self._ledger.roster.bulletin, entry.tag, end.name, parts):
+            if is_blocked(self._ledger.roster.bulletin, parts):
                 return None
             while end.end + sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
                 self._forget(min(self._held, key=lambda key: self._held[key].used))

@@ -31,13 +31,14 @@ from hearthnet.ledger.thresholds import (
 # A cheat that waits evades a higher rate however long it lasts, so this is only for the hasty.
 NEWCOMER_MS = 300_000
 NEWCOMER_RATE = 0.25
-UNINVITED_RATE = 0.10
+# A cheat can age keys with its own queries, so each must be caught soon. Auditing all made queries wait.
+UNINVITED_RATE = 1 / 3
 # Even with 21% of first hearings going to colluders, about one answer in 50 reaches an honest juror.
 MEMBER_RATE = 0.025
 # The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
 OUTVOTING_FOUNDERS = 3
 
-assert MEMBER_RATE < UNINVITED_RATE < NEWCOMER_RATE
+assert MEMBER_RATE < NEWCOMER_RATE < UNINVITED_RATE
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,7 +79,7 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
     # A jury that has shrunk below the minimum keeps the minimum's quorum.
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
     usual, present = roster.usual, roster.on_hand(host.model)
-    speaking, peak = sum(map(serving, jurors)), max(roster.peak, roster.usual)
+    speaking, peak = sum(map(serving, jurors)), peak_for(roster)
     whole, counted, deserted = len(jurors) < wanted, host.number in roster.pooled, False
     assert speaking <= present or epoch_number != roster.epoch.number, "the roster counts every voter"
     # Newcomers can hide that few are left of an earlier epoch's pool.
@@ -156,12 +157,9 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
     return [each for each in listed if can_judge(each, model)]
 
 
-def peak_for(roster: Roster, lead: int = HELD_LEAD, plain: bool = False) -> int:
-    """The size of which a check takes colluders to be 15%. For a held answer, no wait lowers it.
-
-    A `plain` answer goes by the peak that fades, as verdicts do, even where it needs a held one's lead.
-    """
-    return max(roster.usual, roster.highest if lead >= HELD_LEAD and not plain else roster.peak)
+def peak_for(roster: Roster) -> int:
+    """The size of which every verdict and check takes colluders to be 15%. No wait lowers it."""
+    return max(roster.usual, roster.highest)
 
 
 def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
@@ -272,7 +270,6 @@ def pass_mark(
     lead: int = HELD_LEAD,
     spared: int = 0,
     share: Fraction = Fraction(1),
-    plain: bool = False,
 ) -> Mark:
     """What it takes now to pass an answer that only these of the `drawn` may read, in this order.
 
@@ -283,7 +280,7 @@ def pass_mark(
         then = roster.epochs[epoch_number].pool(host.model)
         present = min(present, on_hand_among(roster, host.model, then))
     # A host that forges is a colluder, and so are its operator's other hosts.
-    colluders = max(0, thresholds.colluders_among(peak_for(roster, lead, plain)) - drawn.fleet)
+    colluders = max(0, thresholds.colluders_among(peak_for(roster)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
     assert len(readers) <= len(drawn.jurors)
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
@@ -306,9 +303,10 @@ def audit_rate(roster: Roster, host: Node, time: int) -> float:
     """The share of a host's answers that gateways have rescored, at this ledger time."""
     if roster.parameters.audit_rate is not None:
         return roster.parameters.audit_rate
-    if host.suspect or time < max(host.verified_at, roster.founded) + NEWCOMER_MS:
-        return NEWCOMER_RATE
-    return MEMBER_RATE if host.member else UNINVITED_RATE
+    if not host.member:
+        return UNINVITED_RATE
+    new = time < max(host.verified_at, roster.founded) + NEWCOMER_MS
+    return NEWCOMER_RATE if new or host.suspect else MEMBER_RATE
 
 
 def challenge_seed(roster: Roster, epoch_number: int, host_id: bytes) -> bytes:

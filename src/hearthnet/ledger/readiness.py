@@ -24,7 +24,7 @@ def needed(roster: Roster) -> Needed:
     rule, listed = seating.Rule.of(roster), len(roster.relay_numbers)
     safe = max(seating.shortest_list(rule.size, rule.colluders), seating.usual_list(roster))
     relays = min(listed, max(safe, seating.LEAST_SEATS, _most_of(listed)))
-    least, colluders = least_present(roster), colluders_among(roster.peak)
+    least, colluders = least_present(roster), colluders_among(roster.highest)
     members = min(max(least + colluders, _most_of(roster.present)), roster.peak - colluders)
     return Needed(relays, max(least, members))
 

@@ -139,6 +139,10 @@ class Node(Record, gc=False):
     """Whether a host has asked for no queries. It stays present, and is judged and probed as before."""
     prepared: str = ""
     """The last release that the founders voted for, and for which this node has said that it is ready."""
+    checked: bool = False
+    """Whether jurors must pass each of a host's answers, since it was lately suspended for wrong ones."""
+    barred: bool = False
+    """Whether a relay is told no secret, since a host of its operator has been dropped. It keeps its seat."""
 
     @property
     def tree(self) -> bytes:

@@ -4,9 +4,11 @@
 Invariants:
 - A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
 - The jurors who are present and hold its model are over two fifths of usual, and enough of the peak of all
-  member hosts that colluders who were 15% of those, seated or not, have no veto among them.
+  member hosts that colluders who were 15% of those, seated or not, have no veto among them. That is the
+  highest peak, which only the founders lower.
+- Those colluders are under half of the member hosts that take queries.
 - A held answer also takes enough readers to keep forgeries to 1 in 25,000, most of them surely honest.
-  There colluders are 15% of the highest peak, which no wait lowers. `lack_of_readers` owns that rule.
+  `lack_of_readers` owns that rule.
 - None closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
 """
 
@@ -48,7 +50,7 @@ def closure(roster: Roster) -> str | None:
 
 def least_present(roster: Roster) -> int:
     """The fewest jurors with whom a model has no `shortage`."""
-    return max(roster.needed, jurors_needed(roster), _least_of(roster, roster.peak))
+    return max(roster.needed, jurors_needed(roster), least_of(roster, roster.highest))
 
 
 def missing(roster: Roster) -> list[Node]:
@@ -83,16 +85,15 @@ def shortage(roster: Roster, model: str, fewer: int = 0) -> str | None:
     # Guard: test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats
     if is_thin(roster, on_hand):
         return (
-            f"Only {on_hand} member hosts are present to check the answers of {model}, where there have "
-            f"lately been {roster.peak}. It takes {_least_of(roster, roster.peak)}, or the founders' vote "
-            "for a smaller size."
+            f"Only {on_hand} member hosts are present to check the answers of {model}, and it takes "
+            f"{least_of(roster, roster.highest)}. {_way_back(roster)}"
         )
     return None
 
 
 def is_thin(roster: Roster, jurors: int) -> bool:
     """Whether so many are so few of the peak that colluders may have a veto among them."""
-    return jurors < _least_of(roster, roster.peak)
+    return jurors < least_of(roster, roster.highest)
 
 
 def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
@@ -121,7 +122,7 @@ def hindrance(
 ) -> str | None:
     """Why this host can't be judged now, or couldn't once the members with these numbers had left."""
     model, awaited = host.model, roster.awaited
-    if cause := lack_of_jury(roster, model, [host], leaving):
+    if cause := lack_of_jury(roster, model, [host], leaving) or lack_of_writers(roster, leaving):
         return cause
     silent = leaving.union(awaited.lost if stale else awaited.late)
     # Guard: test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile
@@ -141,7 +142,8 @@ def refusal(
     A model that has no host is refused only if a stranger who came to serve it would be.
     """
     stale = is_stale(roster, heard_within)
-    if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
+    fewer = _jurors_among(roster, model, leaving)
+    if cause := shortage(roster, model, fewer) or lack_of_writers(roster, leaving):
         return cause
     for host in roster.nodes.values():
         if host.model == model and offering(host) and host.number not in leaving:
@@ -159,25 +161,21 @@ def lack_of_readers(
     lead: int = HELD_LEAD,
     leaving: frozenset[int] = frozenset(),
     away: Callable[[Node], bool] = lambda _: False,
-    plain: bool = False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    peak, on_hand = peak_for(roster, lead, plain), roster.on_hand(host.model)
-    large, colluders = on_hand > max(MAX_READERS, roster.parameters.jury_size), colluders_among(peak)
+    large = roster.on_hand(host.model) > max(MAX_READERS, roster.parameters.jury_size)
+    colluders = colluders_among(peak_for(roster))
     faded = colluders > colluders_among(max(roster.peak, roster.usual))
 
     def refused(need: str) -> str:
         cause = f"Tool calls and other held answers of {host.model} need {need}. Plain answers go on."
         return f"{cause} {_way_back(roster)}" if faded else cause
 
-    # Guard: test_held_answers_are_refused_after_a_long_decline_until_the_founders_accept_it
-    if faded and on_hand < (least := _least_of(roster, peak)):
-        return refused(f"{least} jurors, and only {on_hand} are present")
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
         readers = list(filter(may_read, drawn.jurors))
-        needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead, plain=plain).least
+        needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
         there = sum(serving(each) and not away(each) for each in readers)
         # The host's fleet is counted, so that a refusal sends its queries to no one else.
         others = sum(map(serving, readers)) + drawn.fleet - 1
@@ -191,19 +189,47 @@ def lack_of_readers(
     return refused(f"the passes of {needed} jurors, and only {there} who may read them are present")
 
 
+def least_writers(roster: Roster) -> int:
+    """So many members must take queries, for colluders to be under half of those that do.
+
+    It counts all models' hosts, or a model that few offer would always be refused.
+    """
+    return 2 * colluders_among(roster.highest) + 1
+
+
+def writers_lacking(roster: Roster, leaving: frozenset[int] = frozenset()) -> int:
+    """Where no one only judges, a `shortage` comes first. Under seven members, none is taken to collude."""
+    if not roster.only_judging or least_writers(roster) == 1:
+        return 0
+    gone = filter(None, map(roster.numbered.get, leaving & roster.pooled))
+    writers = roster.present - roster.only_judging - sum(map(offering, gone))
+    return max(0, least_writers(roster) - writers)
+
+
+def lack_of_writers(roster: Roster, leaving: frozenset[int] = frozenset()) -> str | None:
+    # Guard: test_colluders_write_under_half_of_a_night_that_judges_keep_open
+    if lacking := writers_lacking(roster, leaving):
+        return (
+            "So few member hosts take queries that colluders could be half of them. Queries resume when "
+            f"{lacking} more do. Of those present, {roster.only_judging} only judge outside their hours."
+        )
+    return None
+
+
 def _is_held_up(roster: Roster, model: str, stale: bool) -> bool:
     return model in (roster.awaited.models if stale else roster.awaited.refused)
 
 
 def _way_back(roster: Roster) -> str:
-    """How a network whose peak has faded stops allowing for the colluders of a larger one."""
+    """How a network that has shrunk stops allowing for the colluders of a larger one."""
+    size = roster.peak if roster.present >= least_of(roster, roster.peak) else roster.present
     return (
         f"The network once had {roster.highest} member hosts. If the missing are gone for good, its founders "
-        f"can vote: hearthnet network shrink --hosts {roster.peak}"
+        f"can vote: hearthnet network shrink --hosts {size}"
     )
 
 
-def _least_of(roster: Roster, peak: int) -> int:
+def least_of(roster: Roster, peak: int) -> int:
     """So many that colluders are under two fifths, or under half where everyone would sit on every jury.
 
     There most of the voters can suspend, and small networks have deeper nights.

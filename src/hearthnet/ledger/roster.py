@@ -298,6 +298,8 @@ class Roster:
         """The numbers of the members that judge in this epoch."""
         self.present = 0
         """How many of them can judge now."""
+        self.only_judging = 0
+        """How many of those take no queries."""
         self.abstaining = Counter[str]()
         """For each model, how many of those present say that they lack it."""
         self._count()
@@ -497,6 +499,7 @@ class Roster:
         """It makes `abstaining` anew, because a draft shares that with the committed roster."""
         if judging(juror):
             self.present += sign
+            self.only_judging += sign * juror.only_judges
             if juror.abstains:
                 self.abstaining = self.abstaining + Counter(dict.fromkeys(juror.abstains, sign))
 

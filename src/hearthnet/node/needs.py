@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthnet.ledger import seating
 from hearthnet.ledger.jury import jurors_needed, jury, on_hand_among, stranger
 from hearthnet.ledger.records import Node, Role, Standing
-from hearthnet.ledger.refusals import hindrance, lack_of_readers, least_present, refusal
+from hearthnet.ledger.refusals import hindrance, lack_of_readers, least_present, refusal, writers_lacking
 from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.node.trees import tree_notices
 from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
@@ -130,8 +130,11 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     if len(members) < needed and len(refused) == len(roster.models):
         lacks.append(f"member hosts as jurors: it has {len(members)} of {needed} different operators")
     elif refused and not roster.closed:
-        lacks += [_lack_of_jurors(roster, name, leaving) for name in refused]
-        advice += refused.values()
+        if lacking := writers_lacking(roster, leaving):
+            lacks.append(f"member hosts that take queries: it needs {lacking} more")
+        else:
+            lacks += [_lack_of_jurors(roster, name, leaving) for name in refused]
+        advice += dict.fromkeys(refused.values())
     offered = [node for node in present if offering(node) and node.model not in refused]
     if unused := sum(_is_unused(roster, node) for node in offered[:MAX_JURIES_DRAWN]):
         count = f"At least {unused}" if len(offered) > MAX_JURIES_DRAWN else unused

@@ -57,9 +57,10 @@ class Custody:
         if len(message) != 1 + ID_BYTES:
             raise PeerError("a secret of the wrong length")
         secret = self._heard[link] = SigningKey(message[1:])
+        roster = self._ledger.roster
         if self._keyring.take(secret):
             self._tell()
-        elif secret.id not in self._ledger.roster.gate.offered and may_hold(self._ledger.roster, link.peer):
+        elif secret.id not in roster.gate.offered and may_hold(roster.nodes.get(link.peer or b"")):
             self._ledger.hurry()
 
     def on_link_lost(self, link: Link) -> None:
@@ -90,7 +91,7 @@ class Custody:
             if self._told.get(link) == secret.id or not link.peer:
                 continue
             if link.peer in roster.nodes:
-                self._tell_member(link, may_hold(roster, link.peer))
+                self._tell_member(link, may_hold(roster.nodes[link.peer]))
             elif self._sought.get(link) != secret.id:
                 self._sought[link] = secret.id
                 self._find_member(link.peer, partial(self._on_found, link))

@@ -7,7 +7,7 @@ may get past the jurors with it.
 |-------|-------------|----------------------------|----------------------------------------------|
 | New   | 0           | Pass as held answers do    | None                                         |
 | Young | 200         | Pass by a lead of two      | Under one                                    |
-| Old   | 3,600       | Are sampled                | About 16                                     |
+| Old   | 3,600       | Are sampled                | About 5                                      |
 
 Invariants:
 - A key ages only by answers that a quorum of its jury vouches for, and no faster than at the peak's load.
@@ -15,7 +15,8 @@ Invariants:
   it gets one old key for 24,000 answers of the network's.
 - A suspension makes a key new again.
 - A cheat's own queries can be those answers, but it can't make up time. So each old key that is convicted has
-  all others count as young for a week, divided by the members present.
+  all others count as young for a week, divided by the members present. Each young one has the other young
+  keys count as new, for eight hours so divided. A new one is free, so its conviction changes nothing.
 """
 
 from math import ceil
@@ -35,6 +36,8 @@ CHECKED_LEAD = 2
 _LEADS = {Age.NEW: HELD_LEAD, Age.YOUNG: CHECKED_LEAD, Age.OLD: 0}
 # In this time one member gives 40,000 answers at a tenth of the peak's load, and an old key spoils up to 20.
 WARY_MEMBER_SECONDS = 7 * 86_400
+# A young key spoils one answer in 23 tries, so this keeps those under one a week for each member.
+WARY_OF_YOUNG_MEMBER_SECONDS = 8 * 3600
 # Keys that are spent together spoil only the seconds until the first verdict, which this much outweighs.
 MOST_WARY_SECONDS = 2 * 86_400
 
@@ -43,8 +46,12 @@ assert 1 < CHECKED_LEAD < HELD_LEAD, "a lead of one is a sample's"
 
 
 def lead_by_age(host: Node) -> int:
-    """The lead by which jurors must pass each of this host's answers, or 0 if it has enough to lose."""
     return 0 if host.member else _LEADS[host.age]
+
+
+def lead_by_record(host: Node) -> int:
+    """The lead by which jurors must pass each of this host's answers, or 0 if sampling deters it."""
+    return max(lead_by_age(host), CHECKED_LEAD * host.checked)
 
 
 def young(host: Node) -> bool:
@@ -78,34 +85,48 @@ def close_epoch(draft: Draft, hosts: Hosts) -> None:
     for host, account in sorted(hosts, key=lambda each: -each[1].served):
         if host.standing is Standing.SUSPENDED and (account.served or account.vouched):
             _set_served(draft, host, 0)
-        elif account.served >= OLD_ANSWERS:
-            if young(host):
-                _set_served(draft, host, account.served)
         elif account.vouched:
-            more = _agreed(draft, host) if places else 0
+            more = _agreed(draft, host) if places and account.served < OLD_ANSWERS else 0
             places -= bool(more)
             _set_served(draft, host, account.served + more)
+        elif account.served:
+            _show_age(draft, host, account.served)
 
 
 def spend_key(draft: Draft, host: Node) -> None:
     """If a host that gave wrong answers had earned its age, the other keys that have may be its stock."""
-    if host.member or draft.accounts[host.id].served < OLD_ANSWERS:
+    if host.member or (served := draft.accounts[host.id].served) < YOUNG_ANSWERS:
         return
     _set_served(draft, host, 0)
-    left = max(0, draft.registers.wary_until - draft.epoch)
-    term = left + draft.epochs_in(WARY_MEMBER_SECONDS / max(1, draft.roster.present))
-    draft.register(wary_until=draft.epoch + min(term, draft.epochs_in(MOST_WARY_SECONDS)))
-    for other, account in () if left else draft.census():
-        if other.age is Age.OLD and not other.member:
-            _set_served(draft, other, account.served)
+    now = draft.registers
+    if served >= OLD_ANSWERS:
+        draft.register(wary_until=_prolonged(draft, until := now.wary_until, WARY_MEMBER_SECONDS))
+    else:
+        until = now.wary_of_young_until
+        draft.register(wary_of_young_until=_prolonged(draft, until, WARY_OF_YOUNG_MEMBER_SECONDS))
+    for other, account in () if until > draft.epoch else draft.census():
+        if account.served:
+            _show_age(draft, other, account.served)
+
+
+def _prolonged(draft: Draft, until: int, member_seconds: int) -> int:
+    term = max(0, until - draft.epoch) + draft.epochs_in(member_seconds / max(1, draft.roster.present))
+    return draft.epoch + min(term, draft.epochs_in(MOST_WARY_SECONDS))
 
 
 def _set_served(draft: Draft, host: Node, served: int) -> None:
-    """The roster shows only the age, since each change of it reaches every gateway."""
     draft.amend(host.id, served=served, vouched=())
-    old = served >= OLD_ANSWERS and draft.epoch >= draft.registers.wary_until
-    age = Age.OLD if old else Age.YOUNG if served >= YOUNG_ANSWERS else Age.NEW
-    if age is not host.age:
+    _show_age(draft, host, served)
+
+
+def _show_age(draft: Draft, host: Node, served: int) -> None:
+    """The roster shows only the age, since each change of it reaches every gateway."""
+    now = draft.registers
+    if served >= OLD_ANSWERS:
+        age = Age.OLD if draft.epoch >= now.wary_until else Age.YOUNG
+    else:
+        age = Age.YOUNG if served >= YOUNG_ANSWERS and draft.epoch >= now.wary_of_young_until else Age.NEW
+    if age is not host.age and not host.member:
         draft.relist(host.id, age=age)
 
 

@@ -14,6 +14,8 @@ Invariants:
 - Jurors who may all be one person condemn no one while an honest voter is sure to be there to second them.
   Even then they drop no host that another founder runs or brought in.
 - Passes never offset fails.
+- A host that was suspended for wrong answers returns with each one checked, until it has served as long as
+  its term. Only fails drop it, since a crafted request or a GPU's rounding can bring all else.
 - A dropped host stays dropped, and so does every host of its operator.
 """
 
@@ -30,17 +32,16 @@ from hearthnet.ledger.records import (
     Role,
     Standing,
 )
-from hearthnet.ledger.roster import Watched, on_trial, seated, serving
+from hearthnet.ledger.roster import Watched, offering, on_trial, seated, serving
 from hearthnet.ledger.state import doors, pools
 from hearthnet.ledger.state.ageing import spend_key, young
 from hearthnet.ledger.state.draft import Draft, Hosts
 from hearthnet.ledger.state.transactions import Dispute, Finding, Opinion, Transaction
 from hearthnet.net.wire import Codec, Record, encode
 
-# First terms. Each repeat doubles them, up to `MAX_DOUBLINGS` times.
+# First terms. Each repeat doubles them.
 SUSPENSION_SECONDS = 60
 UNSEATED_SECONDS = 3600
-MAX_DOUBLINGS = 10
 # A watch costs a whole jury's probes, so one juror can call few, and one host can attract few.
 WATCH_GAP_MS = 20_000
 WATCHES_PER_EPOCH = 8
@@ -130,6 +131,11 @@ def close_epoch(draft: Draft, hosts: Hosts, oldest: int) -> None:
         del draft.tallies[key]
     draft.register(blunders=(0, 0))
     for node, account in hosts:
+        # Only service counts, or a cheat would sit its checks out.
+        if node.checked and offering(node):
+            draft.amend(node.id, checked_epochs=account.checked_epochs - 1)
+            if account.checked_epochs <= 1:
+                draft.relist(node.id, checked=False)
         if node.standing is Standing.SUSPENDED and account.release <= draft.epoch + 1:
             draft.amend(node.id, since=draft.epoch + 1)
             # Colluding doors can make an honest host look silent, so it returns behind new ones.
@@ -231,6 +237,8 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
 
     def suspend(count: int, deed: str, though: str = "") -> None:
         assert count >= min(jury.quorum, jury.floor) and not draft.roster.closed
+        if finding.opinion in _WRONG:
+            _impose_checks(draft, host)
         _suspend(draft, host, f"{though}{_of_jury(count, jury)} {deed}", credible=count >= jury.credible)
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
@@ -249,6 +257,9 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         # A cheat can forestall a verdict, by leaving or by falling silent. It loses its key's age even so.
         if enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER, away=False):
             spend_key(draft, host)
+            # Blunders alone bring checks only within their ration.
+            if not draft.known(host.id).checked and enough_to_suspend(Opinion.FAIL, away=False):
+                _impose_checks(draft, host)
     elif finding.opinion is Opinion.SILENT and (count := quorum_of(Opinion.SILENT, least=least)):
         suspend(count, UNANSWERED_PROBES, though="it was connected, but ")
     elif finding.opinion is Opinion.ADMIT and (count := len(holding(Opinion.ADMIT))) >= jury.quorum:
@@ -324,6 +335,13 @@ def _suspend(draft: Draft, host: Node, cause: str, credible: bool) -> None:
     draft.judge(host.id, Standing.SUSPENDED, host.reputation, reason)
 
 
+def _impose_checks(draft: Draft, host: Node) -> None:
+    """For the term that a suspension would now have, and the part of an epoch in which the host returns."""
+    term = _term(draft, SUSPENSION_SECONDS, draft.accounts[host.id].suspensions)
+    draft.amend(host.id, checked_epochs=term + 1)
+    draft.relist(host.id, checked=True)
+
+
 def _settle(draft: Draft, host: Node, jury: Jury, case: Case) -> None:
     """Unseat the jurors whom the jury contradicts on one and the same transcript."""
     fails, passes = _speakers(jury, case.fails), _speakers(jury, case.passes)
@@ -373,7 +391,7 @@ def _watch(draft: Draft, host_id: bytes, juror_id: bytes, jury: Jury, tally: Tal
 
 
 def _term(draft: Draft, first_seconds: float, repeats: int) -> int:
-    return draft.epochs_in(first_seconds) << min(repeats, MAX_DOUBLINGS)
+    return draft.epochs_in(first_seconds) << repeats
 
 
 def _minutes(draft: Draft, epochs: int) -> str:

@@ -110,6 +110,8 @@ class Account(Record, gc=False):
     kept: tuple[KeptOffer, ...] = ()
     prepared: int = 0
     """The time in its last accepted `Prepared`."""
+    checked_epochs: int = 0
+    """For how many more epochs of serving a host stays `checked`."""
 
 
 Hosts = list[tuple[Node, Account]]
@@ -185,6 +187,8 @@ class Registers(Record):
     """While a count after a halt is in doubt, the jurors whom it has called, and the rest in their order."""
     after_long_halt: int = 0
     """The epoch that followed the last halt of four weeks, unless enough hosts were back by its end."""
+    wary_of_young_until: int = 0
+    """The epoch until whose end no key counts as young short of old age, since young ones were convicted."""
 
 
 class Tables(Record):

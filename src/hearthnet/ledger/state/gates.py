@@ -1,7 +1,7 @@
 """Making a network private, and giving its gate a key.
 
 Invariants:
-- A key is made only after the vote has carried. So whoever was expelled before never learns its secret.
+- A key is made only after the vote has carried. So no one expelled or dropped before learns its secret.
 - Each founder may add one key for each vote, so one that withholds its secret can't close the network.
 - A key is good only once relays with over a third of the seats hold its secret, and then no other is. One of
   them is honest, and tells everyone. So no founder can mark its guests with a key of their own.
@@ -11,16 +11,15 @@ Invariants:
 from msgspec.structs import replace
 
 from hearthnet.ledger.gate import Gate, KeyHeld
-from hearthnet.ledger.records import Standing
+from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.draft import Draft
 from hearthnet.ledger.state.transactions import AddKey
 
 
-def may_hold(roster: Roster, node_id: bytes | None) -> bool:
+def may_hold(node: Node | None) -> bool:
     """Whether a node may be told the secret. An expelled host is dropped, and an expelled relay unlisted."""
-    node = roster.nodes.get(node_id or b"")
-    return node is not None and node.member and node.standing is not Standing.DROPPED
+    return node is not None and node.member and node.standing is not Standing.DROPPED and not node.barred
 
 
 def may_offer(roster: Roster, node_id: bytes, key: bytes) -> bool:
@@ -29,7 +28,7 @@ def may_offer(roster: Roster, node_id: bytes, key: bytes) -> bool:
     # Guard: test_a_founder_cannot_mark_its_guests_with_a_late_key
     if gate.settled:
         return False
-    if not (gate.since and may_hold(roster, node_id)):
+    if not (gate.since and may_hold(roster.nodes.get(node_id))):
         return False
     if key in gate.offered:
         return node_id in roster.epoch.votes()
@@ -38,6 +37,10 @@ def may_offer(roster: Roster, node_id: bytes, key: bytes) -> bool:
 
 
 def shut(draft: Draft) -> None:
+    # A jury drops only hosts, since unlisting a relay could halt a small ledger.
+    for node, _ in draft.census():
+        if node.role is Role.RELAY and node.operator in draft.barred and not node.barred:
+            draft.relist(node.id, barred=True)
     before = draft.roster.gate
     draft.emit(Gate(draft.time, earlier=before.keys if before.since else None))
 

@@ -4,16 +4,16 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - Usual is the largest of a day's moving average, a week's, and two thirds of the peak. Averages lag growth,
   but with the peak, colluders who were 15% of it are never a quorum of an open network.
 - The jurors' averages move only with an epoch that ends open, or by a decree. So no wait reopens a network.
-- The peak of all verified members closes nothing, but a model is refused well under it. It stands still
-  while any is, so no wait has that served either.
-- That peak never fades below the last week's, since colluders who are 15% of it stay through any outage.
-- No count tells a long outage from a network that has shrunk. So only a decree lowers the highest peak.
+- No count tells a long outage from a network that has shrunk. So only a decree lowers the highest peak of
+  all verified members. It closes nothing, but sizes juries, and a model is refused well under it.
+- Witnesses go by a peak that fades, since a halted ledger can take no decree. It stands still while few are
+  left, and never falls below the last week's, since colluders who are 15% of it stay through any outage.
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
 from collections.abc import Mapping
 
-from hearthnet.ledger.refusals import is_thin
+from hearthnet.ledger.refusals import least_of
 from hearthnet.ledger.roster import Averaged
 from hearthnet.ledger.seating import colluders_among
 from hearthnet.ledger.state.draft import ONE, Account, Averages, Draft
@@ -116,11 +116,8 @@ def _fade_peak(draft: Draft, here: int) -> None:
     days = draft.registers.daily_peaks or (peak,)
     if (draft.epoch + 1) % draft.epochs_in(DAY_SECONDS) == 0:
         draft.register(daily_peaks=(*days[-PEAK_DAYS:], 0))
-    # Guard: test_waiting_does_not_hand_the_queries_to_those_who_are_left
-    if roster.closed or is_thin(roster, min(map(roster.on_hand, roster.models), default=0)):
+    if roster.closed or min(map(roster.on_hand, roster.models), default=0) < least_of(roster, roster.peak):
         return
-    # Guard: test_colluders_who_are_15_percent_of_the_days_peak_suspend_no_host_late_in_its_night
-    # Without it: _lower_peak(draft, peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]))
     _lower_peak(draft, max(peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]), *days))
 
 

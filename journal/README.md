@@ -120,6 +120,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |
 | [Ageing keys](ageing-keys.md) | A key's answers are all checked until jurors have vouched for 3,600 |
 | [Free keys](free-keys.md) | Audit by membership and age, bind the operator, and let users shun the uninvited |
+| [Caught cheats](caught-cheats.md) | A suspended host returns checked, terms double without a cap, and young keys are rationed too |
+| [One peak, and a floor on writers](one-peak.md) | Refuse where colluders could shield a cheat or write half of a night, and what that closes |
 | **The ledger** | |
 | [Consensus](simplex-on-committed-state.md) | Simplex for one height at a time, with votes sent to the leader |
 | [Restarts](restarting-without-trusting-the-disk.md) | Vote after a fresh nonce commits, or else after a roll call |

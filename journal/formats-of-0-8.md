@@ -10,4 +10,6 @@ One flipped bit turns 11 into 3, 9, 10 or 15, and never into 1, the format witho
 
 | Work | On the wire | Stored |
 |---|---|---|
+| [Caught cheats](caught-cheats.md) | Nothing | `Node.checked`, `Account.checked_epochs` and `Registers.wary_of_young_until`. A host that 0.7.0 suspended returns unchecked once more |
+| [A dropped cheat's relay](bugs/dropped_cheat_is_told_every_later_secret.md) | Nothing | `Node.barred`, which each vote for `private` sets, so it covers earlier bans too |
 | [Deleting complaints](deleting-complaints.md) | An `Onion` always has a share, and `tolerates` goes up to 2 | Nothing |

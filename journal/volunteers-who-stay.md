@@ -136,6 +136,8 @@ Not tried: a graphics card, macOS, and the cost of `status` among over 200 hosts
 
 ## A floor on writers
 
+**Replaced: [the floor was built after all](one-peak.md#a-floor-on-writers).**
+
 If 15 colluders stay and 10 honest hosts serve, a gateway must draw among 25 that it can't tell apart. So colluders write 60% whatever the rule, unless the query is refused or more honest hosts write.
 
 | Option | Outcome |

@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [Colluders who outlast a long decline keep cheats listed](colluders-outlast-a-long-decline.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
@@ -102,6 +101,8 @@ for another bug.
 
 ## Fixed
 
+- [Colluders who outlast a long decline kept cheats listed](colluders-outlast-a-long-decline.md)
+- [A dropped cheat's relay was told every later secret](dropped_cheat_is_told_every_later_secret.md)
 - [The terminal chat dropped a minus, or what was piped in](terminal_chat_drops_a_minus_or_what_is_piped_in.md)
 - [A request to warm the cache was answered](prewarm_is_ignored_and_an_answer_is_written.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)

@@ -52,3 +52,8 @@ We had guessed that the first would be small, since an anchor has the same delay
 The first costs up to 8 s inside promise 4's 30, and we keep it.
 
 **Test.** `tests/ledger/test_lease.py::test_a_lease_ends_20_s_after_its_head_was_made` is expected to fail with wrong clocks.
+
+## Completion within 30 s
+
+With dates and clocks both as wrong as allowed, a head that looks 26 s old can be 34. So an answer could complete 4 s after promise 4's limit. It now needs a head under 22 s, and the test above allows for all four errors.
+Answers get 4 s less to finish while the ledger stalls. The manual's 20 s for a lease is still missed.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-This is K22, from the threat model of 0.5.0. A tester, a model, found it.
+This is K22, from the threat model of 0.5.0. A tester, a model, found it. The scripts below are in commit `e990cdb1`.
 
 **How it showed.** An uninvited cheat [ages its keys with its own queries](../ageing-keys.md#a-cheat-that-adds-load). An old key's answers were sampled at 10%, so it spoiled about 16. Among seven members it spends three keys in
 three days, which is 2 in 1,000 at a fiftieth of the peak's load.
@@ -66,3 +66,7 @@ None was kept. Each makes uninvited hosts useless to a busy network, which `memb
 
 **Tests.** `test_a_third_of_an_old_keys_answers_are_audited_unless_a_case_is_open` fails without the fix. `test_a_cheat_that_ages_its_own_keys_spoils_under_1_in_1000_of_a_quiet_networks_answers` now passes at a fiftieth of the
 load, and is expected to fail at a quarter of that.
+
+## Always a third
+
+A colluding juror can keep a gateway's cases open, and so had it audit only a tenth. The test for idleness is gone, and [young keys are rationed too](../caught-cheats.md#young-keys). What is left is the quiet network above.

@@ -52,3 +52,7 @@ A vote also left out a first message that was short beside its system prompt, th
 
 A blocked system message is still missed if it ends a first message, since only its beginning is listed: in 196 of 200 cases at 1.5 KB, 86 at 3 KB and none at 6 KB. That beginning looks like a quotation, and we tried no fix.
 `test_a_block_finds_a_system_message_that_ends_a_first_message` is expected to fail.
+
+## A block outranks a reservation
+
+A reserved text used to be exempt from blocks, so a blocked part stayed listed inside it. A needless block costs only speed, so the exemption is gone: `test_a_block_covers_a_longer_text_that_was_reserved_before_it`.

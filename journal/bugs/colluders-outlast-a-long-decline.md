@@ -1,6 +1,6 @@
-# Colluders who outlast a long decline keep cheats listed
+# Colluders who outlast a long decline kept cheats listed
 
-Status: open
+Status: fixed
 
 A tester, a model, found this with the real ledger, driven by hand.
 
@@ -9,7 +9,9 @@ With 15 honest members left, colluders had five of them suspended, and none drop
 
 **Cause.** Closing and verdicts go by usual and the peak, which have faded to about 100. Colluders are 30% of that.
 
-**Attempt.** Held answers go by [the highest peak](../one-pool.md#a-long-outage), and are refused on such a night. The same rule would end this bug too. But it would refuse every query of a network that has really shrunk to a third,
+**At first** only held answers went by [the highest peak](../one-pool.md#a-long-outage), and were refused on such a night. We held that rule back from the rest, since it refuses every query of a network that has really shrunk to a third,
 and for good if its founders have left. No count tells the two apart, since the same members are present in both.
 
-**Test.** `test_colluders_who_outlast_a_long_decline_keep_no_cheat_listed` is expected to fail.
+**Fix.** Juries and shortages now use [that peak too](../one-peak.md), at that cost.
+
+**Test.** `test_colluders_who_outlast_a_long_decline_keep_no_cheat_listed`.

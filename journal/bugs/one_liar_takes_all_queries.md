@@ -119,3 +119,10 @@ So the refusal replaced a leak, and no service that was sound. The ledger stays 
 The attempt lost. An honest host's six jurors are three and three, so its lesser check mostly ends undecided, and colluders still wrote 24 of the 29 answers that completed.
 It would also ease the check of a cheat that only three honest jurors have read. Three doubters beside four honest hosts look just like three honest ones beside four cheats, unless the gateway trusts the 15% to the last seat.
 A rule that did would have to hear every juror on each answer, and pass on a tie. That was not built.
+
+## One tie among three
+
+Among five people three may read, so a liar that kept one other from passing wrote half of the answers. We had feared that refusing for one tie would let one liar stop the service. But its silence already did, so nothing was being protected.
+With three readers, one standing tie now refuses, and names the juror. In the test's 40 queries the liar gets under a third, where it wrote half.
+
+**Cost.** One liar, or one honest disagreement that repeats, stops such a gateway for ten minutes at a time. That also goes for a club of six while one is off. `test_one_lying_juror_among_five_people_stops_no_service` is expected to fail.

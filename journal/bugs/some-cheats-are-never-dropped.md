@@ -39,3 +39,7 @@ So a few forged tokens, by a host that answers probes honestly, remain [a limit 
 
 **Tests.** 0.5.0 had made three tests accept the lesser grades. Their old assertions are back beside them in `tests/models/llama`, and are expected to fail: `test_a_gross_cheat_is_dropped_for_one_users_answer` (T10),
 `test_a_host_that_ignores_a_costly_schema_is_failed` (T11) and `test_a_forger_cannot_escape_a_drop_by_marking_its_answer` (T12). So is `test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof`.
+
+## Checked on its return
+
+Such a host now [returns with each answer checked](../caught-cheats.md), for as long as its term. It is still never dropped, so the three tests still fail.

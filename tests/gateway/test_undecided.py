@@ -289,7 +289,8 @@ def test_doubts_that_too_few_jurors_are_there_to_lift_leave_most_hosts_in_use_or
     assert not refused or ending.message.startswith("Too many hosts of standin are doubted")
 
 
-def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
+def lied_to():
+    """Five people, of whom one doubts all answers of another. Returns the liar, and 40 queries' endings."""
     network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
     nodes, may_read = network.gateway.ledger.roster.nodes, network.gateway.client.exposure().may_read
     liar, victim, _ = (host for host in network.hosts if may_read(nodes[host]))
@@ -298,9 +299,17 @@ def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
         done(Grade.DOUBT) or nothing if job.transcript.terms.host == victim else grade(job, done)
     )
     network.gateway.auditor.probations.impose(victim, Probation.DOUBTED)
-    endings = [each.endings[0] for each in ask_in_turn(network, 40)]
-    assert network.hosts[liar].queries <= len(endings) / 3
-    assert liar.hex()[:8] in endings[-1].message
+    return network.hosts[liar], [each.endings[0] for each in ask_in_turn(network, 40)]
+
+
+def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
+    liar, endings = lied_to()
+    assert liar.queries <= len(endings) / 3 and liar.key.id.hex()[:8] in endings[-1].message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway can't tell it from a cheat's friend")
+def test_one_lying_juror_among_five_people_stops_no_service():
+    assert all(isinstance(ending, Completion) for ending in lied_to()[1])
 
 
 def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline():

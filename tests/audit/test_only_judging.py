@@ -127,6 +127,7 @@ def test_as_many_as_status_says_keep_answers_and_calls_going_and_one_fewer_stops
     leave(network, others[held - 1 :])
     assert completed(network, network.ask(tool_request())).hosts == (writer,)
     leave(network, others[answers - 1 :])
+    route_to(network, writer)
     assert completed(network, network.ask(request())).hosts == (writer,)
     leave(network, others[answers - 2 :])
     assert lost_to("no_jury", network, network.ask(request())) == 1

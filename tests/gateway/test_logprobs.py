@@ -71,7 +71,7 @@ def test_the_tokens_are_those_of_the_text_and_none_leaves_before_all_of_its_own(
         last = (lambda a, b: b <= end) if CALL in after else (lambda a, b: a < end)
         right = [written[a:b] for a, b in spans if b > start and last(a, b)]
         reply, got, sent = Collector(parsed(), asked, lambda: None, lambda: None), [], ""
-        display = Display(model, asked, None, reply.on_text, logprobs=reply.logprobs)
+        display = Display(model, asked, None, reply.on_text, Options(logprobs=reply.logprobs))
         for token in *(scored(written[a:b]) for a, b in spans), scored(b""):
             display.add([token], 1, spelt_by_host=False)
             piece, tokens = reply.take(random.randrange(9))
@@ -87,7 +87,7 @@ def test_the_tokens_are_those_of_the_text_and_none_leaves_before_all_of_its_own(
 @pytest.mark.parametrize("token", [scored(b"Hi", b"![](//a.example)"), scored(b"Hi\n![](//a.example)")])
 def test_a_link_that_a_host_spells_in_logprobs_alone_holds_the_answer(token):
     asked, shown = request(logprobs=1, stop=("\n",)), []
-    display = Display(STANDIN, asked, None, shown.append, logprobs=Logprobs(asked))
+    display = Display(STANDIN, asked, None, shown.append, Options(logprobs=Logprobs(asked)))
     display.add([token], 1)
     assert display.holdback.holding and not shown
 

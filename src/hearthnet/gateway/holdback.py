@@ -13,7 +13,10 @@ would aim for the gap. So a trigger counts wherever it stands, even in code.
 """
 
 import re
+from copy import copy
+from typing import Self
 
+from hearthnet.models.request import Request
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import OPEN, partial_match
 
@@ -83,6 +86,8 @@ _NOT_PLAIN = re.compile(
 
 # More than the longest trigger.
 _CONTEXT = 48
+# No other thread runs during a search, so a long text is searched this many characters at a time.
+_PIECE = 4096
 
 
 def _definition(window: str, start: int, end: int) -> re.Match[str] | None:
@@ -108,8 +113,14 @@ class Holdback:
         self._braced = self._thinking = False
         self._borrowed = 0
         """How much of what is kept came from `before`."""
-        self.feed(before)
+        for start in range(0, len(before), _PIECE):
+            self.feed(before[start : start + _PIECE])
         self._borrowed = sum(map(len, self._kept))
+
+    def copy(self) -> Self:
+        twin = copy(self)
+        twin._kept = self._kept.copy()
+        return twin
 
     def feed(self, text: str) -> str:
         """The text that may be shown now."""
@@ -174,3 +185,9 @@ class CallHoldback(Holdback):
         found = window.find(OPEN, start)
         self.holding = found >= 0
         return found if self.holding else max(start, partial_match(window, OPEN))
+
+
+def holdback_for(request: Request, calls_only: bool) -> Holdback:
+    return (CallHoldback if calls_only else Holdback)(
+        request.messages[-1].content if request.continues else ""
+    )

@@ -6,6 +6,7 @@ from enum import Enum
 from math import inf
 from typing import NamedTuple, Protocol
 
+from hearthnet.gateway.holdback import Holdback
 from hearthnet.gateway.logprobs import Logprobs
 from hearthnet.models.engine import Finish
 from hearthnet.models.sharing import Caching
@@ -49,6 +50,10 @@ class Options:
     siblings: Siblings | None = field(default=None, compare=False)
     prompt: Prompt | None = field(default=None, compare=False, repr=False)
     """What routing needs of the request, if the asker has worked that out so as not to hold up the core."""
+    holdback: Holdback | None = field(default=None, compare=False, repr=False)
+    """Likewise, one that has read the text which the answer goes on from. Each answer takes a copy."""
+    keeps: Callable[[int], object] = field(default=lambda size: None, compare=False, repr=False)
+    """Is told of the bytes of memory that the answer takes, as its tokens come."""
     misfit: Callable[[str, Finish], "Failure | None"] = field(
         default=lambda text, finish: None, compare=False, repr=False
     )

@@ -9,26 +9,36 @@ import contextlib
 import errno
 import socket
 from collections.abc import Callable
+from math import inf
 
 # Connections to accept in one turn: enough to empty a full queue in a few, too few to stall streams.
 BATCH = 256
-# How long to stop accepting when the process is out of file descriptors or memory.
-REST_SECONDS = 0.5
+# How long to stop accepting when there is no room, file descriptor or memory for more.
+REST_SECONDS = 0.02
 _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # The loop holds its tasks only weakly.
 _attaching: set[asyncio.Task[None]] = set()
 
 
 class TcpListener:
-    def __init__(self, host: str, port: int, factory: Callable[[], asyncio.BaseProtocol]) -> None:
-        """Listens on the running loop. Raises OSError if the address can't be bound."""
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        factory: Callable[[], asyncio.BaseProtocol],
+        room: Callable[[], float] = lambda: inf,
+    ) -> None:
+        """Listens on the running loop. Raises OSError if the address can't be bound.
+
+        `room` says how many more connections may be open.
+        """
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server(
             (host, port), family=family, backlog=4096, dualstack_ipv6=host == "::"
         )
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
-        self._factory = factory
+        self._factory, self._room = factory, room
         self._watch()
 
     def close(self) -> None:
@@ -48,7 +58,9 @@ class TcpListener:
                 self._loop.call_later(REST_SECONDS, self._watch)
 
     def _accept_batch(self) -> None:
-        for _ in range(BATCH):
+        if (room := self._room() - len(_attaching)) <= 0:
+            raise OSError(errno.EMFILE, "no room")
+        for _ in range(int(min(BATCH, room))):
             self._take(self._socket.accept()[0])
 
     def _take(self, connection: socket.socket) -> None:

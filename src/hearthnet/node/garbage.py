@@ -4,7 +4,9 @@ Python looks at its oldest objects only after very many more have been made than
 steady state takes days to do. Meanwhile a relay keeps every closed link, and many a past block.
 """
 
+import ctypes
 import gc
+import sys
 from collections.abc import Callable
 from functools import partial
 
@@ -20,6 +22,13 @@ def collect_regularly(call_later: CallLater) -> None:
     gc.freeze()
     gc.set_threshold(YOUNG_OBJECTS)
     call_later(COLLECT_SECONDS, partial(_collect, call_later))
+
+
+def give_back() -> None:
+    """Return free memory to the system. By itself, glibc returns only what is at the top of its heap."""
+    gc.collect()
+    if sys.platform == "linux" and (trim := getattr(ctypes.CDLL(None), "malloc_trim", None)):
+        trim(0)
 
 
 def _collect(call_later: CallLater) -> None:

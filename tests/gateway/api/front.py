@@ -34,10 +34,11 @@ from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Ro
 from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request
+from hearthnet.net.listener import TcpListener
 from hearthnet.node.access import error_reply, protect
-from hearthnet.node.arrival import Arrivals, make_runner
 from hearthnet.node.condition import Problem
 from hearthnet.node.config import GatewayConfig
+from hearthnet.node.connections import Connections, make_runner
 from hearthnet.node.verdicts import verdict_json
 
 MODEL = "tiny"
@@ -141,6 +142,8 @@ def sleep_through_a_ban(gateway: "ScriptedGateway") -> None:
 
 
 class ScriptedGateway:
+    places = 8192
+
     def __init__(self) -> None:
         self.ledger = ScriptedLedger()
         self.runtime = SimpleNamespace(clock=SimpleNamespace(woke=float("-inf")))
@@ -203,7 +206,7 @@ class Front:
         self._thread.start()
         self.port = 0
         self.start()
-        self.port = self._server.sockets[0].getsockname()[1]
+        self.port = self._server._socket.getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
 
     def start(self) -> None:
@@ -220,10 +223,12 @@ class Front:
         add_routes(app, self.gateway, self._config, self._rereads, self._show_requests)
         app.router.add_get("/status", self._status)
         app.router.add_get("/verdicts", self._verdicts)
-        arrivals = Arrivals(app)
+        connections = Connections(app)
         self.runner = make_runner(app, 0.1)
         await self.runner.setup()
-        self._server = await self._loop.create_server(arrivals.protocols(self.runner), "127.0.0.1", self.port)
+        self._server = TcpListener(
+            "127.0.0.1", self.port, connections.protocols(self.runner), connections.room
+        )
 
     async def _status(self, request: web.Request) -> web.Response:
         cause = self.gateway.cause

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.gateway.api import exchange
-from hearthnet.gateway.api.app import MAX_BODY_BYTES
+from hearthnet.gateway.api.bodies import MAX_BODY_BYTES
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish

@@ -19,7 +19,7 @@ import pytest
 from aiohttp.compression_utils import BrotliDecompressor
 
 from hearthnet.gateway.api import exchange, responses_memory
-from hearthnet.gateway.api.app import MAX_BODY_BYTES
+from hearthnet.gateway.api.bodies import MAX_BODY_BYTES
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.outcome import AuditState, Failure, Options, Part
 from hearthnet.lab.devnet import wait_for
@@ -214,13 +214,13 @@ def test_time_spent_in_the_kernel_counts_against_the_deadline(front):
 
 
 def test_promise_1_a_sleep_while_a_request_is_read_counts_against_its_deadline(front, monkeypatch):
-    now, outline = sockets._now, Reader.outline
+    now, study = sockets._now, Reader.study
 
     def through_a_sleep(*arguments):
         monkeypatch.setattr(sockets, "_now", lambda: now() + 100)
-        return outline(*arguments)
+        return study(*arguments)
 
-    monkeypatch.setattr(Reader, "outline", through_a_sleep)
+    monkeypatch.setattr(Reader, "study", through_a_sleep)
     front.chat().read()
     assert front.gateway.queries[0].options.waited >= 100
 

@@ -1,25 +1,25 @@
 """The gateway's HTTP routes."""
 
 import asyncio
-import math
 import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from functools import partial
 from math import inf
+from sys import getsizeof
 from typing import TypeVar, get_args
 
 from aiohttp import web
 from msgspec import json, structs
 
-from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
+from hearthnet.gateway.api.bodies import MAX_FILE_BYTES, Bodies, fault, json_reply, read_deadline, refusal
 from hearthnet.gateway.api.catalog import NO_MODEL, Catalog
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
-from hearthnet.gateway.api.embeddings import EmbeddingRequests
+from hearthnet.gateway.api.embeddings import MAX_TEXTS, EmbeddingRequests
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.fields import Fields, load
 from hearthnet.gateway.api.intake import Intake, Ticket, Unreached
@@ -27,14 +27,14 @@ from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
 from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_prompt
-from hearthnet.gateway.api.parameters import read_fields
+from hearthnet.gateway.api.parameters import ParsedRequest, read_fields
 from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
-from hearthnet.gateway.api.stopping import Stop, Stopped
+from hearthnet.gateway.api.room import Hold, Refused, Room
 from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.core import (
     BASE_DEADLINE_SECONDS,
@@ -43,8 +43,9 @@ from hearthnet.gateway.core import (
     for_siblings,
     joint_deadline,
 )
+from hearthnet.gateway.holdback import Holdback, holdback_for
 from hearthnet.gateway.outcome import Completion, Failure, Options
-from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, PROCESSOR_FULL, STOPPING, invalid
+from hearthnet.gateway.refusals import DISPROVED, NO_PATH
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
@@ -52,7 +53,7 @@ from hearthnet.gateway.web.queries import RecentQueries
 from hearthnet.ledger.records import Verdict
 from hearthnet.models.admission import count_tokens
 from hearthnet.models.engine import EngineError
-from hearthnet.models.request import MAX_REQUEST_BYTES, Request, RequestError
+from hearthnet.models.request import MAX_REQUEST_BYTES, Request, RequestError, texts, too_large
 from hearthnet.models.sharing import Caching
 from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
@@ -60,18 +61,12 @@ from hearthnet.node.access import PAGE_HEADERS
 from hearthnet.node.arrival import ARRIVED
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.verdicts import PAGE_SECONDS
+from hearthnet.routing.prompt import Prompt
 
 T = TypeVar("T")
 
-# The largest body. JSON's \u escapes make text up to three times as long, and clients add fields.
-MAX_BODY_BYTES = 4 * MAX_REQUEST_BYTES
-
-# The largest PDF that is sent by itself, and so needs no parsing here.
-MAX_FILE_BYTES = 32 << 20
-
-MAX_DEADLINE_SECONDS = 86_400
-
-_UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stopped, Unreached)
+# What a text takes for each of its bytes as its tokens, and what its vector takes in a reply.
+_TOKENIZED, _VECTOR_BYTES = 16, 16 << 10
 
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
@@ -105,11 +100,18 @@ def add_routes(
     recent = RecentQueries(show_requests, timers.now)
     cache = ResponseCache(timers)
     catalog = Catalog(gateway, settings.aliases)
-    api = _Api(gateway, settings, catalog, recent, rereads, cache, Stop(app), timers.now)
+    api = _Api(gateway, settings, catalog, recent, rereads, cache, timers.now)
+    bodies = Bodies(Room(app, gateway.places), timers.now, lambda: gateway.runtime.clock.woke)
+    reading = bodies.reading
 
     def offer(path: str, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply]) -> None:
         # A base URL that ends in a slash doubles it.
-        app.router.add_post(path.replace("/v1/", "/v1{_:/+}"), partial(api.answer, form, parse, begin))
+        app.router.add_post(
+            path.replace("/v1/", "/v1{_:/+}"), reading(partial(api.answer, parse, begin), form)
+        )
+
+    def embed(path: str, form: type[Reply], work: Callable[[Fields], Awaitable[Json]]) -> None:
+        app.router.add_post(path, reading(partial(api.embed, work), form, weight=_TOKENIZED))
 
     offer("/v1/chat/completions", ChatReply, parse_chat, ChatReply)
     offer("/v1/completions", CompletionReply, parse_completion, lambda parsed: CompletionReply(*parsed))
@@ -120,23 +122,23 @@ def add_routes(
         partial(ResponsesReply, cache=cache),
     )
     offer("/v1/messages", MessagesReply, parse_messages, MessagesReply)
-    app.router.add_post("/v1{_:/+}messages/count_tokens", api.count_tokens)
+    app.router.add_post("/v1{_:/+}messages/count_tokens", reading(api.count_tokens, MessagesReply))
     app.router.add_get("/v1{_:/+}models", catalog.models)
     app.router.add_get("/v1{_:/+}models/{name:.+}", catalog.model)
     offer("/api/chat", OllamaReply, partial(parse_ollama, read=read_chat), OllamaReply)
     offer("/api/generate", GenerateReply, partial(parse_ollama, read=read_prompt), GenerateReply)
     app.router.add_get("/api/{_:tags|ps}", catalog.tags)  # Hosts always have their models loaded.
     app.router.add_get("/api/version", catalog.version)
-    app.router.add_post("/api/{action:show|pull}", api.show)
+    app.router.add_post("/api/{action:show|pull}", reading(api.show, OllamaReply))
     vectors = EmbeddingRequests(catalog.embeds, settings.proxy)
-    app.router.add_post("/v1{_:/+}embeddings", partial(api.embed, ChatReply, vectors.openai))
-    app.router.add_post("/api/embed", partial(api.embed, OllamaReply, vectors.ollama))
-    app.router.add_post("/api/embeddings", partial(api.embed, OllamaReply, vectors.ollama_single))
+    embed("/v1{_:/+}embeddings", ChatReply, vectors.openai)
+    embed("/api/embed", OllamaReply, vectors.ollama)
+    embed("/api/embeddings", OllamaReply, vectors.ollama_single)
     app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
-    app.router.add_get("/hearthnet/bans", api.bans)
-    app.router.add_post("/hearthnet/text", api.text)
+    app.router.add_get("/hearthnet/bans", reading(api.bans))
+    app.router.add_post("/hearthnet/text", reading(api.text, most=MAX_FILE_BYTES, weight=2))
     page.add_routes(app, gateway, recent)
-    chats.add_routes(app, timers)
+    chats.add_routes(app, timers, bodies)
 
 
 class _Api:
@@ -148,7 +150,6 @@ class _Api:
         recent: RecentQueries,
         rereads: Rereads,
         cache: ResponseCache,
-        stop: Stop,
         now: Callable[[], float],
     ) -> None:
         """`now` counts sleep, as a deadline does."""
@@ -159,21 +160,16 @@ class _Api:
         self._recent = recent
         self._rereads = rereads
         self._cache = cache
-        self._stop = stop
         self._intake = Intake(now, lambda: gateway.runtime.clock.woke)
         self._reader = Reader()
         self._programs = Programs()
         self._bans = Bans(gateway.ledger)
 
-    async def bans(self, http: web.Request) -> web.Response:
+    async def bans(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         if not re.fullmatch(r"[0-9]{1,18}", after := http.query.get("after", "0")):
             return refusal(Failure(400, "invalid_value", "`after` must be a ledger time, in milliseconds."))
-        try:
-            async with self._stop.interrupts():
-                # A chat waits no longer than this before it takes the gateway for absent.
-                found = await self._bans_since(int(after), self._now() + PAGE_SECONDS)
-        except Stopped:
-            return refusal(STOPPING)
+        # A chat waits no longer than this before it takes the gateway for absent.
+        found = await self._bans_since(int(after), self._now() + PAGE_SECONDS)
         if found is None:
             return refusal(self._gateway.cut_off() or NO_VERDICTS)
         bans = [
@@ -181,108 +177,101 @@ class _Api:
         ]
         return web.json_response(bans, headers=PAGE_HEADERS)
 
-    async def show(self, http: web.Request) -> web.Response:
+    async def show(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         """Or pull, which apps do before they use a model. One that is served needs nothing done."""
-        try:
-            body = await self._reader.read(http, read_fields, await read_body(http, MAX_BODY_BYTES))
-            name = body.name("model", "") or body.name("name" if body.peek("name") else "model")
-        except _UNREADABLE as error:
-            return refusal(_fault(error), OllamaReply)
+        fields = await self._reader.read(http, read_fields, body)
+        name = fields.name("model", "") or fields.name("name" if fields.peek("name") else "model")
         if not (shown := self._catalog.show(name)):
             return refusal(replace(NO_MODEL, message=NO_MODEL.message + _FOUNDERS_CHOOSE), OllamaReply)
         # Its line break makes it a whole stream too.
         pulled = web.json_response(text='{"status":"success"}\n')
         return pulled if http.match_info["action"] == "pull" else json_reply(shown)
 
-    async def text(self, http: web.Request) -> web.Response:
+    async def text(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         """That of the PDF which is the body. Nothing leaves the machine."""
-        try:
-            body = await read_body(http, MAX_FILE_BYTES)
-            async with self._stop.interrupts():
-                text = await self._reader.text(http, body)
-        except _UNREADABLE as error:
-            return refusal(_fault(error))
-        return json_reply({"text": text})
+        return json_reply({"text": await self._reader.text(http, body)})
 
-    async def count_tokens(self, http: web.Request) -> web.Response:
+    async def count_tokens(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         """Nothing leaves the machine."""
-        try:
-            body = await read_body(http, MAX_BODY_BYTES)
-            async with self._stop.interrupts():
-                request = (await self._reader.read(http, parse_messages, body)).request
-        except _UNREADABLE as error:
-            return refusal(_fault(error), MessagesReply)
+        request = (await self._reader.read(http, parse_messages, body)).request
         if not (model := self._catalog.find(request.model)):
             return refusal(NO_MODEL, MessagesReply)
         pieces = self._gateway.client.vocabularies.get(model) if is_published(model) else None
-        return json_reply({"input_tokens": count_tokens(model, request, pieces or ())})
+        count = partial(count_tokens, model, request, pieces or ())
+        return json_reply({"input_tokens": await self._reader.study(http, request, count)})
 
     async def embed(
-        self, form: type[Reply], work: Callable[[Fields], Awaitable[Json]], http: web.Request
+        self, work: Callable[[Fields], Awaitable[Json]], http: web.Request, body: bytes, hold: Hold
     ) -> web.Response:
         """Nothing leaves the machine."""
+        stated = read_deadline(http)
         try:
-            body = await read_body(http, MAX_BODY_BYTES)
-            async with self._stop.interrupts(), asyncio.timeout(_read_deadline(http)):
-                reply = await work(Fields(await self._reader.read(http, load, body)))
-        except _UNREADABLE as error:
-            return refusal(_fault(error), form)
+            async with asyncio.timeout(stated and http[ARRIVED] + stated - self._now()):
+                fields = Fields(await self._reader.read(http, load, body))
+                if isinstance(given := fields.peek("input"), list):
+                    hold.add(min(len(given), MAX_TEXTS) * _VECTOR_BYTES)
+                return web.json_response(body=json.encode(await work(fields)))
         except EngineError as error:
-            return refusal(Failure(503, "no_embedding_model", str(error)), form)
-        return web.json_response(body=json.encode(reply))
+            raise Refused(Failure(503, "no_embedding_model", str(error))) from None
 
     async def answer(
-        self, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply], http: web.Request
+        self,
+        parse: Callable[[bytes], T],
+        begin: Callable[[T], Reply],
+        http: web.Request,
+        body: bytes,
+        hold: Hold,
     ) -> web.StreamResponse:
-        try:
-            body = await read_body(http, MAX_BODY_BYTES)
-            stated, tag = _read_deadline(http), http.headers.get("Hearthnet-Tag", "")
-            find = None if stated else partial(self._default_deadline, http, parse, begin, body)
-            with self._programs.guessing(http, body) as program:
-                ticket = Ticket(program, http[ARRIVED], self._now(), stated or BASE_DEADLINE_SECONDS, find)
-                await self._intake.turn(ticket)
-            options, read_at = self._read_options(http), self._now()
-            self._cache.expire()
-            left = options.deadline and options.deadline - options.waited
-            until = inf if left is None else read_at + left
-            # Guard: test_a_request_that_awaits_the_bans_is_told_that_the_gateway_stops
-            # Without it: async with asyncio.timeout(left):
-            async with self._stop.interrupts(), asyncio.timeout(left):
-                reply = begin(await self._reader.read(http, parse, body, left))
-                if failure := await self._catalog.catch_up(reply.parsed.request.model, until - self._now()):
-                    return refusal(failure, form)
-                name = self._catalog.resolve(reply.parsed.request.model)
-                requests = (structs.replace(each, model=name) for each in reply.parsed.queries)
-                left = left and until - self._now()
-                outlines = [await self._reader.outline(http, each, options.cache, left) for each in requests]
-                banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
-        except _UNREADABLE as error:
-            return refusal(_fault(error), form)
+        stated, tag = read_deadline(http), http.headers.get("Hearthnet-Tag", "")
+        find = None if stated else partial(self._default_deadline, http, parse, begin, body)
+        with self._programs.guessing(http, body) as program:
+            ticket = Ticket(program, http[ARRIVED], self._now(), stated or BASE_DEADLINE_SECONDS, find)
+            await self._intake.turn(ticket)
+        options, read_at = self._read_options(http), self._now()
+        self._cache.expire()
+        left = options.deadline and options.deadline - options.waited
+        until = inf if left is None else read_at + left
+        async with asyncio.timeout(left):
+            reply = begin(await self._reader.read(http, parse, body, left))
+            hold.add(max(0, len(body) + _weight(reply.parsed) - hold.size))
+            if failure := await self._catalog.catch_up(reply.parsed.request.model, until - self._now()):
+                raise Refused(failure)
+            name, n = self._catalog.resolve(reply.parsed.request.model), reply.parsed.n
+            studied = []
+            for each in reply.parsed.queries[::n]:
+                prompt = structs.replace(each, model=name)
+                study = partial(_study, prompt, options)
+                studied.append(await self._reader.study(http, prompt, study, left and until - self._now()))
+            banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         if banned is not False:
-            return refusal(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS, form)
+            raise Refused(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS)
         if model := self._catalog.find(name):
             reply.context, reply.parsed = model.context, reply.parsed.for_model(model)
-            if len(outlines) > 1:
-                prompts = reply.parsed.queries[:: reply.parsed.n]
-                options = for_siblings(options, model, prompts, reply.parsed.n)
-        elif not outlines:
-            return refusal(NO_MODEL, form)
+            if len(reply.parsed.queries) > 1:
+                options = for_siblings(options, model, reply.parsed.queries[::n], n)
+        elif not studied:
+            raise Refused(NO_MODEL)
+        hold.check()
         with self._programs.naming(http, reply.parsed.request) as client:
-            options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
+            whole = options.whole or not reply.parsed.stream
             exchange = HttpExchange(http, reply)
+            hold.on_refusal = exchange.answer.fail
             with closing(exchange.answer), ExitStack() as asked:
-                for made, (answer, prompt) in enumerate(zip(exchange.answer, outlines, strict=True)):
+                for made, answer in enumerate(exchange.answer):
                     request = structs.replace(answer.request, model=name)
                     try:
                         if made:
                             await self._intake.turn(ticket, made)
-                    except _UNREADABLE as error:
-                        answer.on_failure(_fault(error))
+                    except (TimeoutError, Unreached) as error:
+                        answer.on_failure(fault(error))
                     if exchange.answer.failure:
                         break
-                    own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
+                    outline, holdback = studied[made // n]
+                    waited = options.waited + self._now() - read_at
+                    own = replace(options, whole=whole, client=client, waited=waited, keeps=hold.add)
+                    own = replace(own, prompt=outline, holdback=holdback)
                     asked.enter_context(self._asking(request, own, answer, reply, exchange, tag))
-                return await exchange.serve(options.whole)
+                return await exchange.serve(whole)
 
     async def _default_deadline(
         self, http: web.Request, parse: Callable[[bytes], T], begin: Callable[[T], Reply], body: bytes
@@ -331,7 +320,7 @@ class _Api:
         # An application's header must not share what the gateway's owner keeps private.
         private = settings.private_cache or settings.cache == "private"
         return Options(
-            deadline=_read_deadline(http),
+            deadline=read_deadline(http),
             audit_always=bool(_read_choice(http, "Hearthnet-Audit", "always")) or settings.audit_always,
             cache="private" if private else asked or settings.cache,
             members_only=settings.members_only,
@@ -342,35 +331,17 @@ class _Api:
         )
 
 
-def _fault(error: Exception) -> Failure:
-    if isinstance(error, RequestError):
-        return invalid(error)
-    if isinstance(error, TimeoutError):
-        return DEADLINE
-    if isinstance(error, Unreached):
-        return PROCESSOR_FULL
-    if isinstance(error, Stopped):
-        return STOPPING
-    message = (
-        f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes. "
-        f"A PDF of up to {MAX_FILE_BYTES >> 20} MiB gives its text at POST /hearthnet/text."
-    )
-    return Failure(413, "context_length_exceeded", message)
+def _study(request: Request, options: Options) -> tuple[Prompt | None, Holdback | None]:
+    """What the core needs of a prompt, worked out once for all its choices. Nothing if it is too large."""
+    if too_large(request):
+        return None, None
+    return Prompt.of(request, options.cache), holdback_for(request, options.calls_only)
 
 
-def _read_deadline(http: web.Request) -> float | None:
-    name = "Hearthnet-Deadline"
-    if name not in http.headers:
-        return None
-    try:
-        seconds = float(http.headers[name])
-    except ValueError:
-        seconds = math.nan
-    if not 0 < seconds <= MAX_DEADLINE_SECONDS:
-        raise RequestError(
-            f"{name} must be a number of seconds, over 0 and at most {MAX_DEADLINE_SECONDS}.", name
-        )
-    return seconds
+def _weight(parsed: ParsedRequest) -> int:
+    """The bytes that its prompts take, and their shares while each query is on its way."""
+    sizes = (sum(map(getsizeof, texts(each))) for each in parsed.queries[:: parsed.n])
+    return sum(size + 2 * parsed.n * min(size, MAX_REQUEST_BYTES) for size in sizes)
 
 
 def _read_choice(http: web.Request, name: str, *choices: T) -> T | None:

@@ -1,32 +1,142 @@
-"""Whole HTTP bodies: reading a request's, and sending JSON or a refusal."""
+"""Whole HTTP bodies: reading a request's within its room and its time, and sending JSON or a refusal."""
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from aiohttp.compression_utils import BrotliDecompressor, ZLibDecompressor, ZSTDDecompressor
+from aiohttp.typedefs import Handler
 
-from hearthnet.gateway.api.reply import Json, Reply, to_json
+from hearthnet.gateway.api.intake import PATIENCE, Unreached
+from hearthnet.gateway.api.pieces import to_json
+from hearthnet.gateway.api.programs import sender_of
+from hearthnet.gateway.api.reply import Json, Reply
+from hearthnet.gateway.api.room import Hold, Refused, Room
+from hearthnet.gateway.core import BASE_DEADLINE_SECONDS, PROMPT_TOKENS_A_SECOND
 from hearthnet.gateway.outcome import Failure
-from hearthnet.models.request import RequestError
+from hearthnet.gateway.refusals import DEADLINE, PROCESSOR_FULL, STALLED_UPLOAD, invalid
+from hearthnet.models.outline import BYTES_PER_TOKEN
+from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
+from hearthnet.node.arrival import ARRIVED
+from hearthnet.node.connections import READ_BYTES, UNASKED_BYTES
+
+# JSON's \u escapes make text up to three times as long, and clients add fields.
+_SPELLING = 4
+MAX_BODY_BYTES = _SPELLING * MAX_REQUEST_BYTES
+# The largest PDF that is sent by itself, and so needs no parsing here.
+MAX_FILE_BYTES = 32 << 20
+
+MAX_DEADLINE_SECONDS = 86_400
+# An upload that brings nothing for this long is given up, since it holds room.
+SILENCE_SECONDS = BASE_DEADLINE_SECONDS
 
 _CODINGS = ("gzip", "deflate", "br", "zstd")
 _MISMATCH = "The request body doesn't match its encoding headers."
+_TOO_LONG = Failure(
+    413,
+    "context_length_exceeded",
+    f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes. "
+    f"A PDF of up to {MAX_FILE_BYTES >> 20} MiB gives its text at POST /hearthnet/text.",
+)
+
+Route = Callable[[web.Request, bytes, Hold], Awaitable[web.StreamResponse]]
+"""It is given the request's body, and its part of the room."""
 
 
-async def read_body(http: web.Request, most: int) -> bytes:
-    """A body that declares too great a size is refused unread."""
-    if (http.content_length or 0) > most:
-        raise web.HTTPRequestEntityTooLarge(most)
+class Bodies:
+    def __init__(self, room: Room, now: Callable[[], float], woke: Callable[[], float]) -> None:
+        """`woke` gives the end of the gateway's last pause."""
+        self._room, self._now, self._woke = room, now, woke
+
+    def reading(
+        self,
+        route: Route,
+        form: type[Reply] = Reply,
+        most: int = MAX_BODY_BYTES,
+        too_long: Failure = _TOO_LONG,
+        weight: int = 4,
+    ) -> Handler:
+        """What `route` raises becomes a refusal. With what is made of it, a body counts `weight` times."""
+
+        async def handle(http: web.Request) -> web.StreamResponse:
+            try:
+                if (size := _size(http, most)) > most:
+                    raise Refused(too_long)
+                async with self._room.hold(sender_of(http), size) as hold:
+                    body = await self._read(http, hold, size, weight)
+                    if len(body) > most:
+                        raise Refused(too_long)
+                    hold.add(weight * len(body) - hold.size)
+                    return await route(http, body, hold)
+            except (RequestError, TimeoutError, Refused, Unreached) as error:
+                if http.writer.output_size:
+                    raise
+                return refusal(fault(error), form)
+
+        return handle
+
+    async def _read(self, http: web.Request, hold: Hold, size: int, weight: int) -> bytes:
+        """It stops once it has over `size` bytes."""
+        content, stated = http.content, read_deadline(http)
+        if size > UNASKED_BYTES:
+            least = BASE_DEADLINE_SECONDS + size / (_SPELLING * BYTES_PER_TOKEN * PROMPT_TOKENS_A_SECOND)
+            await hold.reserve(weight * size, http[ARRIVED] + PATIENCE * (stated or least) - self._now())
+            content.set_read_chunk_size(READ_BYTES // 2)
+        pieces, end = list[bytes](), http[ARRIVED] + (stated or math.inf)
+        try:
+            while not content.is_eof() and content.total_bytes <= size:
+                pieces.append(await self._next_piece(http, end))
+            body = b"".join([*pieces, content.read_nowait()])
+        except web.RequestPayloadError:
+            raise RequestError(_MISMATCH, None) from None
+        if 0 < len(body) <= size and (coding := _coding(http)):
+            return await asyncio.to_thread(_unpack, body, coding, size + 1)
+        return body
+
+    async def _next_piece(self, http: web.Request, end: float) -> bytes:
+        began = self._now()
+        try:
+            async with asyncio.timeout(min(end - began, SILENCE_SECONDS)):
+                return await http.content.readany()
+        except TimeoutError:
+            if self._woke() > began and self._now() < end:  # The silence was our own.
+                return b""
+            raise Refused(DEADLINE if end - began <= SILENCE_SECONDS else STALLED_UPLOAD) from None
+
+
+def _size(http: web.Request, most: int) -> int:
+    """What the body has, or else `most`, as when it is packed."""
+    stated = http.content.total_bytes if http.content.is_eof() else http.content_length
+    return most if stated is None else max(stated, most) if _coding(http) else stated
+
+
+def _coding(http: web.Request) -> str:
+    coding = http.headers.get("Content-Encoding", "").lower()
+    return coding if coding in _CODINGS else ""
+
+
+def read_deadline(http: web.Request) -> float | None:
+    name = "Hearthnet-Deadline"
+    if name not in http.headers:
+        return None
     try:
-        body = await http.clone(client_max_size=most).read()
-    except web.RequestPayloadError:
-        raise RequestError(_MISMATCH, None) from None
-    if body and (coding := http.headers.get("Content-Encoding", "").lower()) in _CODINGS:
-        body = await asyncio.to_thread(_unpack, body, coding, most + 1)
-    if len(body) > most:
-        raise web.HTTPRequestEntityTooLarge(most)
-    return body
+        seconds = float(http.headers[name])
+    except ValueError:
+        seconds = math.nan
+    if not 0 < seconds <= MAX_DEADLINE_SECONDS:
+        raise RequestError(
+            f"{name} must be a number of seconds, over 0 and at most {MAX_DEADLINE_SECONDS}.", name
+        )
+    return seconds
+
+
+def fault(error: RequestError | TimeoutError | Refused | Unreached) -> Failure:
+    if isinstance(error, RequestError):
+        return invalid(error)
+    if isinstance(error, Refused):
+        return error.failure
+    return DEADLINE if isinstance(error, TimeoutError) else PROCESSOR_FULL
 
 
 def _unpack(body: bytes, coding: str, most: int) -> bytes:

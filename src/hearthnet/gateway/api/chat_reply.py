@@ -5,7 +5,8 @@ from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.logprobs import listed
-from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance, to_json
+from hearthnet.gateway.api.pieces import to_json
+from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance
 from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
@@ -17,13 +18,14 @@ class ChatReply(Reply):
     whole_kind, chunk_kind = "chat.completion", "chat.completion.chunk"
 
     def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
-        choices = [
-            {"index": index}
-            | self._said(answer)
-            | {"logprobs": answer.logprobs and self._logprobs(answer.last_tokens(), index)}
-            | {"finish_reason": _reason(answer)}
-            for index, answer in enumerate(answers)
-        ]
+        def choice(index: int) -> Json:
+            answer = answers[index]
+            odds = answer.logprobs and self._logprobs(answer.last_tokens(), index)
+            return (
+                {"index": index} | self._said(answer) | {"logprobs": odds, "finish_reason": _reason(answer)}
+            )
+
+        choices = self.pieces.array(range(len(answers)), choice, few=1)
         return self._envelope(
             self.whole_kind, choices=choices, usage=_usage(completion), hearthnet=provenance(completion)
         )
@@ -66,7 +68,7 @@ class ChatReply(Reply):
         return {"delta": delta}
 
     def _logprobs(self, tokens: Sequence[Scored], index: int) -> Json:
-        return {"content": listed(tokens), "refusal": None}
+        return {"content": listed(self.pieces, tokens), "refusal": None}
 
     def _chunk(
         self, index: int, delta: Json, reason: str | None = None, tokens: Sequence[Scored] = (), **more: Any

@@ -36,6 +36,10 @@ class Choices(list[Collector]):
         # Without it: return self.ending
         return self.ending if all(ready) else self.failure
 
+    def fail(self, failure: Failure) -> None:
+        self.failure = self.failure or failure
+        self._wake()
+
     def close(self) -> None:
         """All of its queries have ended."""
         self._wake = lambda: None

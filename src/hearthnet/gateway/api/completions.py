@@ -68,7 +68,10 @@ class CompletionReply(ChatReply):
         self._echo = echo
 
     def opening(self) -> bytes:
-        return b"".join(self.delta(self._echoed(each), n) for n, each in enumerate(self.parsed.queries))
+        queries = self.parsed.queries
+        return self.pieces.later(
+            lambda: (self.delta(self._echoed(each), n) for n, each in enumerate(queries))
+        )
 
     def _said(self, answer: Collector) -> Json:
         return {"text": self._echoed(answer.request) + answer.text}
@@ -77,7 +80,7 @@ class CompletionReply(ChatReply):
         return request.messages[0].content if self._echo else ""
 
     def _logprobs(self, tokens: Sequence[Scored], index: int) -> Json:
-        return in_columns(tokens, self.parsed.queries[index].messages[0].content)
+        return in_columns(self.pieces, tokens, self.parsed.queries[index].messages[0].content)
 
     def _added(self, delta: Json) -> Json:
         return {"text": delta.get("content", ""), "logprobs": None}

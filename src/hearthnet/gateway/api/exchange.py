@@ -14,13 +14,16 @@ Invariants:
 import asyncio
 import socket
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
+from itertools import chain
 
 from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
-from hearthnet.gateway.api.bodies import json_reply, refusal
+from hearthnet.gateway.api.bodies import refusal
 from hearthnet.gateway.api.choices import Choices
+from hearthnet.gateway.api.pieces import PIECE_BYTES, to_json
 from hearthnet.gateway.api.reply import Reply
 from hearthnet.gateway.grace import FIRST_PAUSE_SECONDS
 from hearthnet.gateway.outcome import Completion, Failure
@@ -72,6 +75,7 @@ class HttpExchange:
             return await self._serve(whole)
         finally:
             self._silence.cancel()
+            self._reply.pieces.close()
 
     async def _serve(self, whole: bool) -> web.StreamResponse:
         answer, reply = self.answer, self._reply
@@ -79,24 +83,53 @@ class HttpExchange:
             await self._sleep()
         while not (ending := answer.confirm()) and whole:
             await self._sleep()
+        pieces: Iterable[bytes] = ()
         if isinstance(ending, Failure):
             response: web.StreamResponse = refusal(ending, type(reply))
         elif ending and not reply.parsed.stream:
-            response, self._sent = json_reply(reply.whole(answer, ending)), ending
+            rest, self._sent = reply.pieces.of(to_json(reply.whole(answer, ending))), ending
+            if second := (first := next(rest)) and next(rest, b""):
+                response, pieces = (
+                    self._open({"Content-Type": "application/json"}),
+                    chain((first, second), rest),
+                )
+            else:
+                response = web.Response(body=first, content_type="application/json")
         else:
-            response = _Stream(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
-            if self._http.version < HttpVersion11:
-                response.force_close()  # Nothing else can end it, whatever the client asked.
+            response = self._open({"Content-Type": reply.stream_type} | _STREAM_HEADERS)
         # The names that OpenAI's and Anthropic's clients read.
         response.headers["x-request-id"] = response.headers["request-id"] = reply.id
         try:
             await response.prepare(self._http)
-            if not isinstance(response, web.Response):
+            if pieces:
+                await self._conclude(pieces)
+            elif not isinstance(response, web.Response):
                 await self._stream()
             await self._finish(response)
         except ConnectionError:  # The connection was dropped, at either end.
             pass
         return response
+
+    def _open(self, headers: dict[str, str]) -> _Stream:
+        response = _Stream(headers=headers)
+        if self._http.version < HttpVersion11:
+            response.force_close()  # Nothing else can end it, whatever the client asked.
+        self._reset_on_close(True)
+        return response
+
+    async def _conclude(self, pieces: Iterable[bytes]) -> None:
+        """If the answer fails meanwhile, `_on_news` resets the connection."""
+        await self._write_pieces(pieces)
+        self._reset_on_close(bool(self.answer.failure))
+
+    async def _write_pieces(self, pieces: Iterable[bytes]) -> None:
+        """The first leaves at once. It stops if the answer fails."""
+        for n, piece in enumerate(pieces):
+            if n:
+                await asyncio.sleep(0)
+                if not await self._drained() or self.answer.failure:
+                    return
+            await self._write(piece)
 
     async def _finish(self, response: web.StreamResponse) -> None:
         watchdog = self._loop.call_later(STALLED_SECONDS, self._on_stalled)
@@ -111,12 +144,13 @@ class HttpExchange:
 
     async def _stream(self) -> None:
         answer, reply = self.answer, self._reply
-        self._reset_on_close(True)
-        await self._write(reply.opening())
+        await self._write_pieces(reply.pieces.of(reply.opening()))
         ending = None
         while await self._drained() and not self._disproved:
             if events := reply.news(answer, MAX_DELTA_CHARACTERS):
-                await self._write(b"".join(events))
+                await self._write(news := b"".join(reply.pieces.of(b"".join(events))))
+                if len(news) > PIECE_BYTES // 8:  # There may be much more of a backlog.
+                    await asyncio.sleep(0)
             elif ending := answer.confirm():
                 break
             elif self._loop.time() >= self._ping_at:
@@ -124,9 +158,8 @@ class HttpExchange:
             else:
                 await self._sleep()
         if isinstance(ending, Completion):
-            await self._write(reply.closing(answer, ending))
             self._sent = ending
-            self._reset_on_close(False)
+            await self._conclude(reply.pieces.of(reply.closing(answer, ending)))
             return
         assert answer.failure
         await self._write(reply.broken(answer.failure))

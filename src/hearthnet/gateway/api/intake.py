@@ -11,7 +11,7 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import chain, islice, zip_longest
+from itertools import chain, islice, takewhile, zip_longest
 from math import frexp, inf
 
 from hearthnet.net.lag import STRETCH_SECONDS
@@ -49,8 +49,8 @@ class Intake:
     def __init__(self, now: Callable[[], float], woke: Callable[[], float]) -> None:
         """`woke` gives the end of the gateway's last pause."""
         self._now, self._woke = now, woke
-        self._lines: dict[tuple[str, int], OrderedDict[asyncio.Event, None]] = {}
-        """The one that was served last comes last."""
+        self._lines: dict[tuple[str, int], OrderedDict[asyncio.Event, int]] = {}
+        """With the queries that each request has made. The line that was served last comes last."""
         self._waiting = 0
         self._stretch_end = inf
         self._next: asyncio.Handle | None = None
@@ -60,21 +60,23 @@ class Intake:
         if made and made % HEAD == 0:
             self._stretch(-inf)  # Their refusals come only in the loop's next turn.
         if (self._waiting and not made) or self._now() > self._stretch_end:
-            await self._wait(ticket, first=made > 0)
+            await self._wait(ticket, made)
         self._stretch(self._now() + STRETCH_SECONDS)
 
     def _stretch(self, until: float) -> None:
         self._stretch_end = min(self._stretch_end, until)
         self._next = self._next or asyncio.get_running_loop().call_soon(self._end_stretch)
 
-    async def _wait(self, ticket: Ticket, first: bool) -> None:
+    async def _wait(self, ticket: Ticket, made: int) -> None:
         key, called = ticket.line, asyncio.Event()
         line = self._lines.setdefault(key, OrderedDict())
-        line[called] = None
-        line.move_to_end(called, last=not first)
+        begun = [*takewhile(line.get, line), called] if made else []
+        line[called] = made
+        for each in sorted(begun, key=line.__getitem__):
+            line.move_to_end(each, last=False)
         self._waiting += 1
         try:
-            await self._await_call(called, ticket, in_head=first or self._waiting <= HEAD)
+            await self._await_call(called, ticket, in_head=made > 0 or self._waiting <= HEAD)
             while self._now() > self._stretch_end:
                 called.clear()
                 await self._await_call(called, ticket, in_head=True)

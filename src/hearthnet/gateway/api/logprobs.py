@@ -1,29 +1,31 @@
 """Logprobs in each API's form."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
+from hearthnet.gateway.api.pieces import Pieces
 from hearthnet.gateway.logprobs import Scored
 from hearthnet.models.odds import Odds, to_logprob
 
 
-def listed(tokens: Iterable[Scored]) -> list[dict[str, Any]]:
+def listed(pieces: Pieces, tokens: Sequence[Scored]) -> Any:
     """As chat completions, responses and Ollama have them."""
-    return [
-        _entry(each.token.text, (odds := _odds(each)).surprise)
-        | {"top_logprobs": [_entry(other.text, other.surprise) for other in odds.top]}
-        for each in tokens
-    ]
+    return pieces.array(tokens, _with_top)
 
 
-def in_columns(tokens: Sequence[Scored], prompt: str) -> dict[str, Any]:
+def in_columns(pieces: Pieces, tokens: Sequence[Scored], prompt: str) -> dict[str, Any]:
     """As completions have them. Offsets count the prompt, and each token is among its own candidates."""
     return {
-        "tokens": [_key(each.token.text) for each in tokens],
-        "token_logprobs": [to_logprob(_odds(each).surprise) for each in tokens],
-        "top_logprobs": [_by_text(each) for each in tokens],
-        "text_offset": [len(prompt) + each.offset for each in tokens],
+        "tokens": pieces.array(tokens, lambda each: _key(each.token.text)),
+        "token_logprobs": pieces.array(tokens, lambda each: to_logprob(_odds(each).surprise)),
+        "top_logprobs": pieces.array(tokens, _by_text),
+        "text_offset": pieces.array(tokens, lambda each: len(prompt) + each.offset),
     }
+
+
+def _with_top(scored: Scored) -> dict[str, Any]:
+    top = [_entry(other.text, other.surprise) for other in _odds(scored).top]
+    return _entry(scored.token.text, _odds(scored).surprise) | {"top_logprobs": top}
 
 
 def _odds(scored: Scored) -> Odds:

@@ -7,7 +7,8 @@ import msgspec
 
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.logprobs import listed
-from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance, to_json
+from hearthnet.gateway.api.pieces import to_json
+from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance
 from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure, State
 from hearthnet.models.engine import Finish
@@ -55,7 +56,7 @@ class OllamaReply(Reply):
         now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         said = self._said(text, {"thinking": thought} if thought else {}, calls)
         if tokens:
-            said["logprobs"] = listed(tokens)
+            said["logprobs"] = listed(self.pieces, tokens)
         return {"model": self.parsed.request.model, "created_at": now} | said | {"done": False}
 
     def _said(self, text: str, thinking: Json, calls: Sequence[ToolCall]) -> Json:

@@ -28,12 +28,12 @@ class Programs:
 
     def naming(self, http: web.Request, request: Request) -> AbstractContextManager[str]:
         """The name of a query's program, for as long as the query lasts."""
-        return self._naming(_sender(http), _job(request))
+        return self._naming(sender_of(http), _job(request))
 
     def guessing(self, http: web.Request, body: bytes) -> AbstractContextManager[str]:
         """The same for a request that waits to be parsed, by those settings that a glance finds."""
         ends = body if len(body) <= 2 * _END_BYTES else body[:_END_BYTES] + body[-_END_BYTES:]
-        return self._naming(f"unparsed {_sender(http)}", hash(tuple(_SETTING.findall(ends))))
+        return self._naming(f"unparsed {sender_of(http)}", hash(tuple(_SETTING.findall(ends))))
 
     @contextmanager
     def _naming(self, sender: str, job: int | None) -> Iterator[str]:
@@ -52,7 +52,7 @@ class Programs:
                 del self._open[sender]
 
 
-def _sender(http: web.Request) -> str:
+def sender_of(http: web.Request) -> str:
     return str([http.remote, *map(http.headers.get, ("Authorization", "X-Api-Key", "User-Agent"))])
 
 

@@ -1,6 +1,7 @@
 """Reads requests without holding up the queries that are under way."""
 
 import asyncio
+import sys
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -11,9 +12,7 @@ from hearthnet.gateway.api.intake import PATIENCE
 from hearthnet.gateway.api.pdfs import FOUND, Found, Pdfs
 from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.turns import Asker, Turns
-from hearthnet.models.request import MAX_REQUEST_BYTES, Request, texts, too_large
-from hearthnet.models.sharing import Caching
-from hearthnet.routing.prompt import Prompt
+from hearthnet.models.request import MAX_REQUEST_BYTES, Request, texts
 
 T = TypeVar("T")
 
@@ -24,9 +23,13 @@ MANY_VALUES = 8192
 # Routing hashes each message, and looks for calls in each answer. At worst, a prompt of this size takes about
 # 20 ms, if a message counts as so many characters more.
 LARGE_CHARACTERS, MESSAGE_CHARACTERS = 64 << 10, 64
+# A text that the answer goes on from is searched for triggers too, which takes so many times as long.
+CONTINUED_WEIGHT = 4
 
 # The gap between two large requests, in which the loop has the interpreter to itself.
 _GAP_SECONDS = 0.01
+# While the thread works, the loop waits this long after each system call. The usual 5 ms all but stop it.
+_SWITCH_SECONDS = 0.0002
 
 
 class Reader:
@@ -36,6 +39,7 @@ class Reader:
     """
 
     def __init__(self) -> None:
+        sys.setswitchinterval(_SWITCH_SECONDS)
         self._turns, self._programs, self._pdfs = Turns(_GAP_SECONDS), Programs(), Pdfs()
 
     async def read(
@@ -58,16 +62,15 @@ class Reader:
         with self._programs.guessing(http, b"") as program:
             return (await self._pdfs.texts({"file": pdf}, Asker(program)))["file"]
 
-    async def outline(
-        self, http: web.Request, request: Request, cache: Caching, left: float | None
-    ) -> Prompt | None:
-        """None if the core can do that quickly by itself, or will refuse the request."""
-        if sum(map(len, texts(request))) + MESSAGE_CHARACTERS * len(request.messages) < LARGE_CHARACTERS:
-            return None
+    async def study(
+        self, http: web.Request, request: Request, work: Callable[[], T], left: float | None = None
+    ) -> T:
+        """Do work that grows with the request's prompt."""
+        size = sum(map(len, texts(request))) + MESSAGE_CHARACTERS * len(request.messages)
+        if size + CONTINUED_WEIGHT * request.continues * len(request.messages[-1].content) < LARGE_CHARACTERS:
+            return work()
         with self._programs.naming(http, request) as program:
-            return await self._aside(
-                _asker(program, left), lambda: None if too_large(request) else Prompt.of(request, cache)
-            )
+            return await self._aside(_asker(program, left), work)
 
     async def _aside(self, asker: Asker, work: Callable[[], T]) -> T:
         return await self._turns.run(asker, partial(asyncio.to_thread, work))

@@ -1,6 +1,5 @@
 """What the forms of reply have in common."""
 
-import re
 import secrets
 import time
 from abc import ABC, abstractmethod
@@ -8,24 +7,14 @@ from collections.abc import Sequence
 from math import inf
 from typing import Any
 
-import msgspec
-
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.parameters import ParsedRequest
+from hearthnet.gateway.api.pieces import Pieces, to_json
 from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.node.access import error_object
 
 Json = dict[str, Any]
-
-# Characters to escape. They are legal in an event, but some clients take them for the end of a line.
-_LINE_BREAKS = re.compile("\u2028|\u2029|\x85".encode())
-
-
-def to_json(value: Any) -> bytes:
-    if (encoded := msgspec.json.encode(value)).isascii():
-        return encoded
-    return _LINE_BREAKS.sub(lambda found: b"\\u%04x" % ord(found[0].decode()), encoded)
 
 
 def named_event(kind: str, /, **fields: Any) -> bytes:
@@ -58,6 +47,7 @@ class Reply(ABC):
 
     def __init__(self, parsed: ParsedRequest) -> None:
         self.parsed = parsed
+        self.pieces = Pieces()
         self.id = new_id(self.id_prefix)
         self.created = int(time.time())
 
@@ -68,14 +58,19 @@ class Reply(ABC):
         return {"error": error_object(failure.status, failure.code, failure.message, param)}
 
     def news(self, answers: Sequence[Collector], most: int) -> list[bytes]:
-        """The events for the next characters of each answer that has some."""
+        """The events for the answers' next characters: `most` in all, or fewer if they have logprobs."""
         events = []
+        if (top := self.parsed.request.logprobs) is not None:
+            most //= 2 + top
         for index, answer in enumerate(answers):
+            if most <= 0:
+                break
             if answer.thinking.waiting:
-                thought = answer.thinking.take(most)
+                most -= len(thought := answer.thinking.take(most))
                 events.append(self.thought(thought, index) if self.parsed.show_thoughts else b"")
             elif answer.saying.waiting:
                 text, tokens = answer.take(most)
+                most -= len(text)
                 events.append(self.delta(text, index, tokens))
         return events
 

@@ -62,7 +62,7 @@ class ResponsesReply(Reply):
     def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
         opening = self._close_thought() + self._open_message()
         return opening + self._event(
-            "response.output_text.delta", **self._text_place, delta=text, logprobs=listed(tokens)
+            "response.output_text.delta", **self._text_place, delta=text, logprobs=listed(self.pieces, tokens)
         )
 
     def ping(self) -> bytes:
@@ -111,7 +111,7 @@ class ResponsesReply(Reply):
         added = self._event(
             "response.output_item.added", output_index=index, item=self._message("in_progress", [])
         )
-        return added + self._event("response.content_part.added", **self._text_place, part=_part(""))
+        return added + self._event("response.content_part.added", **self._text_place, part=_part("", []))
 
     def _close_message(self, part: Json) -> list[bytes]:
         return [
@@ -157,7 +157,7 @@ class ResponsesReply(Reply):
         if answer.text or not answer.calls:
             answer.last_tokens()
             tokens = answer.logprobs.taken if answer.logprobs else []
-            output.append(self._message(status, [_part(answer.text, tokens)]))
+            output.append(self._message(status, [_part(answer.text, listed(self.pieces, tokens))]))
         output += map(self._call, answer.calls)
         self._keep(output, completion)
         return self._response(status) | {
@@ -222,8 +222,8 @@ class ResponsesReply(Reply):
         )
 
 
-def _part(text: str, tokens: Sequence[Scored] = ()) -> Json:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": listed(tokens)}
+def _part(text: str, logprobs: object) -> Json:
+    return {"type": "output_text", "text": text, "annotations": [], "logprobs": logprobs}
 
 
 def _usage(completion: Completion, thought: str) -> Json:

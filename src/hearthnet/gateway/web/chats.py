@@ -10,11 +10,10 @@ from typing import NamedTuple
 import msgspec
 from aiohttp import web
 
-from hearthnet.gateway.api.bodies import read_body, refusal
+from hearthnet.gateway.api.bodies import Bodies, refusal
 from hearthnet.gateway.api.responses_memory import KEEP_HOURS
+from hearthnet.gateway.api.room import Hold
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.refusals import invalid
-from hearthnet.models.request import RequestError
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.node.access import PAGE_HEADERS
@@ -27,6 +26,8 @@ _ENTRY_BYTES = 4096
 # Enough for the names of as many chats as fit.
 _MAX_LIST_BYTES = 1 << 19
 
+_NO_NAMES = Failure(400, "invalid_value", "The body must be a list of chats' names.")
+_TOO_LARGE = Failure(413, "chat_too_large", f"It is over {MAX_CHAT_BYTES >> 20} MiB.")
 _NOT_KEPT = Failure(404, "not_kept", "The gateway holds no such chat.")
 _CHANGED = Failure(409, "chat_changed", "Another tab has changed this chat.")
 _FULL = Failure(507, "chats_full", "The gateway's memory for chats is full. Delete some.")
@@ -48,12 +49,12 @@ class _Chats:
             timers, math.inf, KEEP_HOURS * 3600, lambda chat: chat.size
         )
 
-    async def versions(self, http: web.Request) -> web.Response:
+    async def versions(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         """Says which of the chats named are held. Asking keeps them, so an open page's don't expire."""
         try:
-            names = msgspec.json.decode(await read_body(http, _MAX_LIST_BYTES), type=list[str])
-        except (msgspec.DecodeError, UnicodeError, RequestError, web.HTTPRequestEntityTooLarge):
-            return refusal(invalid(RequestError("The body must be a list of chats' names.", None)))
+            names = msgspec.json.decode(body, type=list[str])
+        except (msgspec.DecodeError, UnicodeError):
+            return refusal(_NO_NAMES)
         versions = {name: chat.version for name in names if (chat := self._held.get(name))}
         for name in versions:
             self._held.prolong(name)
@@ -64,16 +65,10 @@ class _Chats:
             return refusal(_NOT_KEPT)
         return web.json_response(body=chat.body, headers=PAGE_HEADERS)
 
-    async def put(self, http: web.Request) -> web.Response:
+    async def put(self, http: web.Request, body: bytes, hold: Hold) -> web.Response:
         """A `writer` may replace the version that it has `seen`, or one of its own whose reply it missed."""
         writer, seen, version = (http.query.get(key, "") for key in ("writer", "seen", "version"))
-        try:
-            chat = _Chat(await read_body(http, MAX_CHAT_BYTES), version)
-        except web.HTTPRequestEntityTooLarge:
-            return refusal(Failure(413, "chat_too_large", f"It is over {MAX_CHAT_BYTES >> 20} MiB."))
-        except RequestError as error:
-            return refusal(invalid(error))
-        held = self._held.get(name := http.match_info["name"])
+        chat, held = _Chat(body, version), self._held.get(name := http.match_info["name"])
         if held and held.version != seen and not held.version.startswith(writer):
             return refusal(_CHANGED)
         if self._held.total - (held.size if held else 0) + chat.size > MAX_ALL_BYTES:
@@ -86,7 +81,10 @@ class _Chats:
         return web.Response(status=204)
 
 
-def add_routes(app: web.Application, timers: Runtime) -> None:
+def add_routes(app: web.Application, timers: Runtime, bodies: Bodies) -> None:
     chats, path = _Chats(timers), "/hearthnet/chats/{name:[0-9-]{16,64}}"
-    app.router.add_post("/hearthnet/chats", chats.versions)
-    app.add_routes([web.get(path, chats.get), web.put(path, chats.put), web.delete(path, chats.delete)])
+    app.router.add_post(
+        "/hearthnet/chats", bodies.reading(chats.versions, most=_MAX_LIST_BYTES, too_long=_NO_NAMES)
+    )
+    put = bodies.reading(chats.put, most=MAX_CHAT_BYTES, too_long=_TOO_LARGE, weight=2)
+    app.add_routes([web.get(path, chats.get), web.put(path, put), web.delete(path, chats.delete)])

@@ -1,7 +1,7 @@
 """Tokens as they travel in frames: all of one width, so that a frame's size shows only how many it has."""
 
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, lru_cache
 from struct import Struct
 
 from hearthnet.ledger.records import Model
@@ -48,7 +48,7 @@ class Packing:
     def _unpack_with_odds(self, packed: bytes) -> Token:
         [own], size = self._tokens.unpack(packed[: self._tokens.width]), self._fingerprint
         top = tuple(
-            Candidate(each.id, each.text, _surprise(each.fingerprint))
+            Candidate(*_shared(each.id, each.text), _surprise(each.fingerprint))
             for each in self._candidates.unpack(packed[self._tokens.width :])
             if each.fingerprint != _NO_CANDIDATE.fingerprint
         )
@@ -80,6 +80,13 @@ class _Fields:
             raise PeerError("a token is not in the vocabulary") from error
 
 
+@lru_cache(1 << 15)
+def _shared(id: int, text: bytes) -> tuple[int, bytes]:
+    """The same objects as for an earlier candidate. Copies would nearly treble an answer's memory."""
+    return id, text
+
+
+@cache
 def _surprise(packed: bytes) -> int:
     """Jurors couldn't decode a transcript with any other, so its host would never be judged."""
     if (surprise := int.from_bytes(packed)) > MAX_SURPRISE:

@@ -1,4 +1,4 @@
-"""A cheat can age a key with its own queries, so a gateway with nothing to audit checks old keys more."""
+"""A cheat can age a key with its own queries, so gateways check a third of old keys' answers."""
 
 import pytest
 
@@ -7,8 +7,8 @@ from hearthnet.ledger.state import ageing
 from tests.audit.support import Town, question
 
 
-@pytest.mark.parametrize(("gap", "least", "most"), [(2, 50, 85), (0, 10, 32)], ids=["quiet", "busy"])
-def test_a_third_of_an_old_keys_answers_are_audited_unless_a_case_is_open(monkeypatch, gap, least, most):
+@pytest.mark.parametrize("gap", [2, 0], ids=["quiet", "busy"])
+def test_a_third_of_an_old_keys_answers_are_audited_though_cases_are_open(monkeypatch, gap):
     monkeypatch.setitem(ageing._LEADS, Age.NEW, 0)
     monkeypatch.setattr("hearthnet.ledger.jury.NEWCOMER_MS", 0)
     town, drawn = Town(), 0
@@ -18,4 +18,4 @@ def test_a_third_of_an_old_keys_answers_are_audited_unless_a_case_is_open(monkey
         answer = town.signed_answer(host, question(number))
         drawn += gateway.auditor.review(answer, gateway.client.exposure(), lambda result: None)
         town.world.run(gap)
-    assert least <= drawn <= most
+    assert 50 <= drawn <= 85

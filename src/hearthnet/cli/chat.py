@@ -1,7 +1,6 @@
 """`hearthnet chat`: talk to the network through a running gateway."""
 
 import argparse
-import contextlib
 import os
 import re
 import stat
@@ -9,7 +8,7 @@ import sys
 
 from hearthnet.cli.chat_client import Chat, ChatError
 from hearthnet.cli.options import add_dir
-from hearthnet.cli.terminal import note, printable
+from hearthnet.cli.terminal import keyboard, note, printable
 from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -48,13 +47,9 @@ def _converse(chat: Chat) -> None:
     # A single question should not wait for these imports.
     from hearthnet.gateway.api.app import PRIVACY_NOTICE
 
-    if sys.platform != "win32":
-        with contextlib.suppress(ImportError):
-            import readline
-
-            readline.parse_and_bind("set enable-bracketed-paste on")  # Pasted lines make one question.
     note(PRIVACY_NOTICE)
-    chat.converse()
+    with keyboard() as read_line:
+        chat.converse(read_line)
 
 
 def _find_gateway(args: argparse.Namespace) -> tuple[str, str, bytes]:

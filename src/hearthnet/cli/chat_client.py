@@ -67,7 +67,7 @@ class Chat:
         self._turns: list[_Turn] = []
         self.model = self._choose_model(model)
 
-    def converse(self) -> None:
+    def converse(self, read_line: Callable[[str], str]) -> None:
         note(f"Chatting with {self.model}. {_HELP}")
         for news in (each for each in self._get("/status")["problems"] if each["cause"] == "upgrade"):
             note(f"{news['text']} {news['remedy']} {news['command']}")
@@ -75,7 +75,7 @@ class Chat:
             try:
                 # The user may act on an answer without asking again. The watcher alone has the turns now.
                 with _meanwhile(self._watch_audits):
-                    question = input("\n> ").strip()
+                    question = read_line("\n> ").strip()
             except (EOFError, KeyboardInterrupt):
                 print()
                 break

@@ -1,8 +1,12 @@
-"""Prints text that others wrote, without letting it control the terminal."""
+"""Reads whole lines from a terminal, and prints text that others wrote without letting it control one."""
 
+import os
 import re
 import shutil
 import sys
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from importlib.util import find_spec
 
 # Control characters, which could rewrite the screen or the clipboard, and overrides of the text's direction.
 _UNPRINTABLE = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
@@ -22,3 +26,33 @@ def set_status(text: str) -> None:
     """A terminal's line that the next one replaces. It is cut short, since one that wrapped could not be."""
     text = printable(text)[: shutil.get_terminal_size().columns - 1]
     print(f"\r\x1b[K\x1b[2m{text}\x1b[0m", end="", file=sys.stderr, flush=True)
+
+
+@contextmanager
+def keyboard() -> Iterator[Callable[[str], str]]:
+    """Gives `input`, for a standard input that is a terminal.
+
+    A terminal in line mode drops all past a few kilobytes. So it is kept out of that mode, also while no one
+    reads, and readline edits the lines. Python uses readline only if standard output is the terminal too.
+    """
+    if sys.platform == "win32" or not find_spec("readline"):
+        yield input
+        return
+    import readline
+    import termios
+
+    def read_line(prompt: str) -> str:
+        sys.stdout.flush()
+        os.dup2(output if os.isatty(output) else 0, 1)
+        try:
+            return input(prompt)
+        finally:
+            os.dup2(output, 1)
+
+    readline.parse_and_bind("set enable-bracketed-paste on")  # Pasted lines make one question.
+    with ExitStack() as undo:
+        undo.callback(os.close, output := os.dup(1))
+        undo.callback(termios.tcsetattr, 0, termios.TCSADRAIN, termios.tcgetattr(0))
+        *others, local, in_speed, out_speed, keys = termios.tcgetattr(0)
+        termios.tcsetattr(0, termios.TCSADRAIN, [*others, local & ~termios.ICANON, in_speed, out_speed, keys])
+        yield read_line

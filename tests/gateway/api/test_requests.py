@@ -410,6 +410,17 @@ def test_what_responses_can_not_honour_is_refused_by_name(fields, param):
     assert caught.value.param == param
 
 
+@pytest.mark.parametrize("later", [[], [{"role": "user", "content": "Why?"}]])
+def test_the_pieces_of_a_continued_turn_join_with_nothing_between(later):
+    def read(*contents):
+        turns = [{"role": "assistant", "content": content} for content in contents]
+        return anthropic(messages=[{"role": "user", "content": "Code!"}, *turns, *later])
+
+    pieces = "import num", "py as"
+    blocks = [{"type": "text", "text": piece} for piece in pieces]
+    assert read(*pieces) == read(blocks) == read(blocks[:1], blocks[1:]) == read("import numpy as")
+
+
 def test_a_request_that_should_only_warm_a_cache_is_refused_and_not_answered():
     assert responses(prompt_cache_options={"prewarm": False, "ttl": "30m"}) == responses()
     with pytest.raises(RequestError, match="prewarm"):

@@ -1,6 +1,8 @@
 """`hearthnet chat` shows a host's text as text, and never shows a failed answer as complete."""
 
+import contextlib
 import io
+import os
 import subprocess
 import sys
 import threading
@@ -94,8 +96,7 @@ def test_failed_and_disproved_answers_leave_the_conversation(front, monkeypatch,
         raise EOFError
 
     lines = user()
-    monkeypatch.setattr("builtins.input", lambda prompt: next(lines))
-    Chat(front.url, "", None, "Be brief.", audit=False).converse()
+    Chat(front.url, "", None, "Be brief.", audit=False).converse(lambda prompt: next(lines))
     sent = [[message.content for message in query.request.messages] for query in front.gateway.queries]
     assert sent[3:] == [["Be brief.", "one", "good", "four"], ["Be brief.", "five"]]
     assert "Jurors found the answer to 'two' wrong" in capsys.readouterr().err
@@ -229,10 +230,31 @@ def test_the_last_answer_is_flagged_without_another_question(front, monkeypatch,
         raise EOFError
 
     lines, flagged = user(), threading.Event()
-    monkeypatch.setattr("builtins.input", lambda prompt: next(lines))
     monkeypatch.setattr(chat_client, "note", lambda text: "'one' wrong" in text and flagged.set())
-    Chat(front.url, "", None, None, audit=False).converse()
+    Chat(front.url, "", None, None, audit=False).converse(lambda prompt: next(lines))
     assert flagged.is_set()
+
+
+def test_a_long_paste_is_asked_whole_though_the_answers_are_piped(front):
+    ours, theirs = os.openpty()
+    question, words = "word " * 2000 + "end", [sys.executable, "-m", "hearthnet", "chat", "--url", front.url]
+    with subprocess.Popen(words, stdin=theirs, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as chat:
+        os.close(theirs)
+        screen = threading.Thread(target=drain, args=[ours])
+        screen.start()
+        while b"Chatting with" not in chat.stderr.readline():
+            assert chat.poll() is None
+        os.write(ours, f"{question}\n/exit\n".encode())
+        assert chat.stdout.read() == b"Hello, world.\n"
+    screen.join()
+    os.close(ours)
+    assert [query.request.messages[0].content for query in front.gateway.queries] == [question]
+
+
+def drain(terminal):
+    with contextlib.suppress(OSError):  # Linux ends a terminal's output with an error.
+        while os.read(terminal, 65536):
+            pass
 
 
 def test_an_alias_is_not_taken_for_a_second_model(open_front):

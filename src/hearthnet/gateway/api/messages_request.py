@@ -5,7 +5,7 @@ from dataclasses import replace
 from msgspec import structs
 
 from hearthnet.gateway.api.content import MAX_ITEMS, read_content, read_part
-from hearthnet.gateway.api.conversation import SPEAKERS, Conversation, read_call
+from hearthnet.gateway.api.conversation import SPEAKERS, Continued, Conversation, read_call
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_format, read_limit, read_request
 from hearthnet.gateway.api.thinking import read_thinking
@@ -72,17 +72,23 @@ def _read_message(item: Fields, conversation: Conversation) -> None:
     item.child("output_config").finish(harmless("effort"))
     if isinstance(item.peek("content"), list):
         _read_blocks(item, Message(role, ""), conversation)
+    elif role == "assistant":
+        conversation.add(Continued(read_content(item)))
     elif role != "system" or item.peek("content") is not None:  # It may only set an effort.
         conversation.say(Message(role, read_content(item)))
     item.finish(IN_A_MESSAGE)
 
 
 def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> None:
-    texts, calls, has_results = [], [], False
+    """An assistant's text is split only for citations, or where it was continued, so its pieces just join."""
+    texts: list[str] = []
+    calls, has_results, joins = [], False, False
     for block in item.children("content", MAX_ITEMS):
         if block.peek("type") not in ("tool_use", "tool_result", "thinking", "redacted_thinking"):
-            texts.append(read_part(block))
+            texts += ["" if joins or not texts else "\n", read_part(block)]
+            joins = turn.role == "assistant"
             continue
+        joins = False
         match block.take("type"):
             case "thinking":
                 conversation.think(_read_thought(block))
@@ -94,8 +100,10 @@ def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> Non
                 has_results = True
     # Without an empty turn, the assistant's last one would be continued.
     empty = turn.role == "user" and not (texts or calls or has_results)
-    if texts or empty or turn.role == "assistant":
-        conversation.say(structs.replace(turn, content="\n".join(texts)))
+    if turn.role == "assistant":
+        conversation.add(Continued("".join(texts)))
+    elif texts or empty:
+        conversation.say(structs.replace(turn, content="".join(texts)))
     for call_id, call in calls:
         conversation.call(call_id, call)
 

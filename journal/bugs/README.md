@@ -101,6 +101,8 @@ for another bug.
 
 ## Fixed
 
+- [A turn in several pieces was continued as another text](prefill_in_several_pieces_is_continued_as_another_text.md)
+- [The terminal chat cut a long paste while its output was piped](terminal_chat_with_its_output_piped_cuts_a_long_question.md)
 - [Colluders who outlast a long decline kept cheats listed](colluders-outlast-a-long-decline.md)
 - [A dropped cheat's relay was told every later secret](dropped_cheat_is_told_every_later_secret.md)
 - [The terminal chat dropped a minus, or what was piped in](terminal_chat_drops_a_minus_or_what_is_piped_in.md)

@@ -1,29 +1,35 @@
 """A PDF reaches the model as its text, with what is left out marked, or is refused by name."""
 
+import ctypes
 import json
+import re
 import signal
 import subprocess
+import sys
 import threading
 import zlib
 from base64 import a85encode, b64encode
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from hashlib import md5
 from queue import Queue
+from random import Random
 
 import anthropic
+import pypdfium2
 import pytest
 from cryptography.hazmat.decrepit.ciphers.algorithms import ARC4
 from cryptography.hazmat.primitives.ciphers import Cipher
 
-from hearthnet.gateway.api import pdfs
-from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN
+from hearthnet.gateway.api import pdf_text, pdfs
+from hearthnet.gateway.api.pdf_lines import CROSSED, DRAWING, FRAMED, HIDDEN
 from hearthnet.gateway.api.pdf_text import MAX_PAGES
 from tests.gateway.api.front import MODEL
 
 pytestmark = pytest.mark.real
 
-SCAN, LOGO = b"/Scan Do", b"/Logo Do"
+SCAN, LOGO = b"600 0 0 800 0 0 cm /Scan Do", b"/Logo Do"
 FIELD = b"<</Subtype /Widget /FT /Tx /T (Town) /V (Oslo) /Rect [0 0 99 20]>>"
 
 
@@ -103,10 +109,8 @@ def test_each_api_s_form_gives_the_same_text_from_one_reading(front, children):
 def test_entries_and_comments_are_read_and_pictures_are_marked(front):
     notes = b"4 0 R <</Subtype /Text /Contents (Too dear) /Rect [200 0 209 9]>>"
     file = pdf(says("Town:") + LOGO, notes=notes, catalog=b"/AcroForm <</Fields [4 0 R]>>")
-    assert (
-        read(front, file)
-        == "[Page 1]\nTown:\n[Field Town: Oslo]\n[Comment: Too dear]\n[Pictures are left out]"
-    )
+    said = f"[Page 1] Town: Oslo {DRAWING} [Comment: Too dear] [Pictures are left out]"
+    assert read(front, file).split() == said.split()
 
 
 def placed(*pieces):
@@ -156,7 +160,8 @@ def test_a_link_s_description_is_no_comment(front):
 def test_a_form_is_read_as_it_is_shown_though_merging_lost_its_list_of_fields(front):
     notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 50 99 110]
         /Opt [[(1) (Nuts)] [(2) (Eggs)] [(3) (Fish)]] /V [(1) (3)]>>"""
-    assert read(front, pdf(says("Form"), notes=notes)).endswith("Oslo]\n[Field Allergies: Nuts, Fish]")
+    text = read(front, pdf(says("Form"), notes=notes))
+    assert " ".join(text.split()[2:]) == "Form Nuts Eggs [Chosen: Nuts, Fish] Fish Oslo"
 
 
 def test_words_that_a_reader_struck_out_are_named(front):
@@ -191,10 +196,9 @@ def test_words_with_a_dashed_line_through_them_are_not_sent_as_if_they_stood(fro
     assert f"Now 9, was {CROSSED}1,200.50] gross" in " ".join(read(front, file).split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They are read as letters, and not as a line")
 def test_a_word_that_is_struck_out_with_slashes_is_not_sent_as_if_it_stood(front):
     text = read(front, pdf(says("eleven") + says("//////////")))
-    assert CROSSED in text or "eleven" not in text
+    assert text == f"[Page 1]\n{CROSSED}eleven //////////]"
 
 
 def test_a_letter_that_stands_between_struck_words_is_no_gap_in_a_line(front):
@@ -256,20 +260,88 @@ SHOWINGS = {
     "underlined": says(WORDS) + b"20 398.7 150 .5 re f",
     "underlined with dashes": says(WORDS) + b"[2 2] 0 d .5 w 20 398.7 m 170 398.7 l S",
     "across dashed rules": says(WORDS) + b"[1 4] 0 d .5 w 62 0 m 62 800 l 92 0 m 92 800 l S",
-    "on a tint of dots": b"q .5 w [.5 1] 0 d "
-    + b"1 0 0 1 0 1.5 cm 0 390 m 200 390 l S " * 20
-    + b"Q "
-    + says(WORDS),
     "on a rule": b"0 399.8 600 .5 re f " + says(WORDS),
     "in a tight cell": says(WORDS) + b".5 w 19 398 150 9.5 re S",
     "across a column's rule": b".5 w 62 0 m 62 800 l S " + says(WORDS),
-    "half highlighted": b"1 1 0 rg 0 397 600 6 re f 0 g " + says(WORDS),
 }
 
 
 @pytest.mark.parametrize("how", SHOWINGS)
 def test_what_can_be_seen_is_sent(front, how):
     assert read(front, pdf(SHOWINGS[how])) == f"[Page 1]\n{WORDS}"
+
+
+GROUNDS = {
+    "a tint of dots": b"q .5 w [.5 1] 0 d " + b"1 0 0 1 0 1.5 cm 0 390 m 200 390 l S " * 20 + b"Q ",
+    "half highlighted": b"1 1 0 rg 0 397 600 6 re f 0 g ",
+}
+
+
+@pytest.mark.parametrize("how", GROUNDS)
+def test_words_on_uneven_ground_are_sent_with_a_mark(front, how):
+    assert read(front, pdf(GROUNDS[how] + says(WORDS))) == f"[Page 1]\n{CROSSED}{WORDS}]"
+
+
+QUESTION = placed((10, 20, 400, b"Allergic?"), (10, 116, 400, b"Married"), (10, 216, 400, b"Widowed"))
+CELLS = b"90 394 100 18 re 190 394 100 18 re 10 394 80 18 re S "
+# Each is drawn at the first option, and then at the second.
+CHOICES = {
+    "tick": b"102 403 m 105 400 l 110 408 l S",
+    "faint tick": b".85 G 102 403 m 105 400 l 110 408 l S",
+    "filled box": b"101 399 10 10 re f",
+    "dot": b"1 J 4 w 106 404 m 106 404 l S",
+    "dash": b"101 403 9 1 re f",
+    "picture": b"10 0 0 10 101 399 cm " + LOGO,
+    "shape of a clip": b"101 399 m 111 404 l 101 409 l W n 0 0 600 800 re f",
+    "frame": b"113 397 50 12.5 re S",
+    "tint": b"1 1 0 rg 113 397 50 12.5 re f",
+    "ring": b"112 403 m 112 414 166 414 166 403 c 166 392 112 392 112 403 c S",
+}
+
+
+@pytest.mark.parametrize("ruled", [b"", CELLS], ids=["plain", "ruled"])
+@pytest.mark.parametrize("how", CHOICES)
+def test_whatever_is_drawn_at_one_of_two_options_is_marked_there(front, how, ruled):
+    pages = (ruled + b"q 1 0 0 1 %d 0 cm %s Q " % (at, CHOICES[how]) + QUESTION for at in (0, 100))
+    first, second = (" ".join(each.split()) for each in re.findall("Allergic.*", read(front, pdf(*pages))))
+    mark = rf"({re.escape(DRAWING)} |• |{re.escape(FRAMED)})"
+    assert re.fullmatch(rf"Allergic\? {mark}Married\]? {mark}?Widowed", first)
+    assert re.fullmatch(rf"Allergic\? Married {mark}Widowed.*", second)
+
+
+@pytest.mark.parametrize(
+    "drawn", [b".93 g 190 394 100 18 re f", b"190 394 m 290 412 l 190 412 m 290 394 l S"]
+)
+def test_a_cell_that_is_only_shaded_or_crossed_is_marked_in_its_column(front, drawn):
+    heads = placed((10, 120, 420, b"Mo"), (10, 195, 420, b"Tu"), (10, 20, 400, b"Anna"))
+    _, head, row = read(front, pdf(b"q %s Q " % drawn + CELLS + heads)).splitlines()
+    assert row.split() == ["Anna", DRAWING] and abs(row.index(DRAWING) - head.index("Tu")) < 3
+
+
+def test_words_stand_where_the_page_has_them_in_whatever_order_they_are_drawn(front):
+    labels, values = (
+        [(9, 20, 400, b"Income"), (9, 20, 380, b"Debts")],
+        [(9, 99, 381, b"41"), (9, 99, 401, b"9")],
+    )
+    assert read(front, pdf(placed(*labels, *values))).split()[2:] == ["Income", "9", "Debts", "41"]
+
+
+def test_a_bar_over_a_part_of_a_sum_says_which_part(front):
+    assert read(front, pdf(says("2 + 7 - 1") + b"19.5 408 21 .4 re f")).endswith("[Bar over: 2 + 7] - 1")
+
+
+@pytest.mark.parametrize(("font", "shown"), [(b"Symbol   ", "μ"), (b"Wingdings", "\ufffd")])
+def test_a_letter_counts_only_as_its_font_shows_it(front, font, shown):
+    table = _stream(b"1 beginbfchar <6D> <006D> endbfchar")
+    file = pdf(says("Give 50 ") + b"BT /Arabic 9 Tf 55 400 Td (m) Tj ET", fourth=table)
+    old = b"Helvetica /Encoding <</Differences [97 /uni0627]>>"
+    text = read(front, file.replace(old, (font + b" /ToUnicode 4 0 R").ljust(len(old))))
+    assert text.split()[-1] == shown
+
+
+def test_a_file_s_own_spelling_of_a_shape_cannot_bring_a_hidden_sentence(front):
+    spelt = b"/Span <</ActualText (%s)>> BDC %s EMC " % (b"Secret words. " * 9, placed((9, 90, 400, b"x")))
+    assert read(front, pdf(says("A long heading") + spelt)).split()[-2:] == ["heading", "\ufffd"]
 
 
 STRIPES = b"q 600 0 0 800 0 0 cm BI /W 400 /H 1 /BPC 1 /CS /G ID %s EI Q " % (b"\x55" * 50)
@@ -330,9 +402,42 @@ def test_a_covered_entry_or_scan_is_not_sent(front, file):
     assert "Os" not in text and "Town:" in text and HIDDEN in text
 
 
-@pytest.mark.parametrize(("note", "said"), [(TICKED, "Field In"), (TYPED, "Comment")], ids=["tick", "typed"])
-def test_a_tick_or_a_typed_comment_that_is_not_covered_is_sent(front, note, said):
-    assert read(front, filled(note, look=OSLO)) == f"[Page 1]\nTown:\n[{said}: Oslo]"
+LOOKS = b"/Rect [60 395 159 415] /AP <</N 4 0 R>>>>"
+NOTES = {
+    "tick": (TICKED.replace(b"0 0 20 20", b"60 395 76 411"), OSLO, "[x]"),
+    "no tick": (TICKED.replace(b"0 0 20 20", b"60 395 76 411").replace(b"AS /Oslo", b"AS /Off"), OSLO, "[ ]"),
+    "its group's value": (
+        TICKED.replace(b"0 0 20 20", b"60 395 76 411").replace(b"<</Oslo", b"<</Rome"),
+        OSLO,
+        "[ ]",
+    ),
+    "typed": (b"<</Subtype /FreeText /Contents (Oslo) " + LOOKS, OSLO, "Oslo"),
+    "stamp": (b"<</Subtype /Stamp " + LOOKS, OSLO, "Oslo"),
+    "signed": (b"<</Subtype /Widget /FT /Sig /T (Buyer) " + LOOKS, OSLO, "Oslo"),
+    "scrawl": (b"<</Subtype /Ink " + LOOKS, b"2 2 m 30 18 l 40 2 l S", DRAWING),
+    "on a layer": (b"<</Subtype /Stamp /OC <</Type /OCG /Name (a)>> " + LOOKS, OSLO, DRAWING),
+}
+
+
+@pytest.mark.parametrize("page", [b"", b"/Rotate 90", b"/CropBox [9 99 300 700]"])
+@pytest.mark.parametrize("kind", NOTES)
+def test_what_an_annotation_shows_is_sent_in_its_place(front, kind, page):
+    note, look, said = NOTES[kind]
+    file = filled(note, b"] %s /Spare [" % page, drawn=placed((9, 20, 300, b"Date:")), look=look)
+    assert " ".join(read(front, file).split()) == f"[Page 1] Town: {said} Date:"
+
+
+def test_a_layer_that_is_off_stays_off_beside_an_annotation(front):
+    layers = b"/OCProperties <</OCGs [4 0 R] /D <</OFF [4 0 R]>>>>"
+    drawn, note = placed((9, 20, 500, b"Name")) + b"/OC /A BDC %s EMC" % SECRET, square()
+    file = pdf(drawn, notes=note, catalog=layers, fourth=b"<</Type /OCG /Name (a)>>")
+    old = b"/XObject <</Scan 5 0 R /Logo 6 0 R>>"
+    text = read(front, file.replace(old, b"/Properties <</A 4 0 R>>".ljust(len(old))))
+    assert HIDDEN in text and "gypsy" not in text
+
+
+def test_a_slide_is_read_though_a_picture_fills_it(front):
+    assert "Plans" in read(front, pdf(b"q %s Q 1 g " % SCAN + placed((30, 200, 400, b"Plans"))))
 
 
 def in_ascii85(packed):
@@ -390,6 +495,7 @@ UNREADABLE = {
     "all hidden": (pdf(SECRET + BOX), "no text that can be seen"),
     "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
     "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
+    "cut in an update": (in_ascii85(zlib.compress(says("Two")))[:-30], "cut off"),
     "garbled": (pdf(says("One"), says("Two")).replace(zlib.compress(says("Two"))[-9:], bytes(9)), "damaged"),
     "overwritten": (
         pdf(says("One"), says("Two")).replace(b"/Contents 11", b"\x9c\x01\xe7;ents 11"),
@@ -420,6 +526,55 @@ def test_a_few_right_to_left_letters_are_marked(front):
 def test_a_page_that_damage_has_emptied_is_still_counted(front):
     file = pdf(says("One"), says("Two")).replace(b"/Contents 11", b"/Contants 11")
     assert read(front, file) == "[Page 1]\nOne\n\n[Page 2]"
+
+
+def test_damage_to_a_file_s_structure_loses_no_text_unnoticed(front):
+    file = pdf(says("One"), says("Two")).replace(b"/Contents 11", b"/Cont#nts 11")
+    reply = front.send("/hearthnet/text", file)
+    assert reply.status == 400 or "Two" in json.load(reply)["text"]
+
+
+@pytest.mark.parametrize(
+    "file", [in_ascii85(zlib.compress(says("Two"))), filled(TICKED, look=OSLO)], ids=["a85", "form"]
+)
+def test_a_file_with_16_bytes_of_noise_is_refused_or_read_as_it_was(file):
+    def text(data):
+        with suppress(pdf_text._Refused, pypdfium2.PdfiumError):
+            return list(pdf_text._pages(data))
+
+    random, whole = Random(1), text(file)
+    places = (random.randrange(len(file) - 16) for _ in range(2000))
+    assert whole and not [
+        at for at in places if text(file[:at] + random.randbytes(16) + file[at + 16 :]) not in (None, whole)
+    ]
+
+
+@pytest.mark.parametrize(
+    "name", [b"/BaseFont /\xcb\xce\xcc\xe5\xba\xda", "/A /Sí".encode("cp1252"), "/A /同意する".encode()]
+)
+def test_a_name_that_is_not_in_ascii_is_no_damage(front, name):
+    assert read(front, pdf(says("One"), catalog=name)) == "[Page 1]\nOne"
+
+
+def test_the_reader_can_reach_no_socket_and_none_of_the_user_s_files(tmp_path):
+    if sys.platform != "linux" or ctypes.CDLL(None).syscall(444, 0, 0, 1) < 1:
+        pytest.skip("this kernel has no Landlock")
+    (own := tmp_path / "own").write_text("private")
+    # These stand for what a file could make PDFium do.
+    script = """if True:
+        import os, socket, sys
+        from hearthnet.gateway.api import pdf_text
+        deeds = [(open, own := sys.argv[1]), (open, own + "2", "w"), (os.remove, own), (socket.socket,)]
+        deeds += (socket.socket, socket.AF_INET, socket.SOCK_DGRAM), (socket.socket, socket.AF_UNIX)
+        def pages(data):
+            for deed, *arguments in deeds:
+                try:
+                    yield repr(deed(*arguments))
+                except PermissionError:
+                    yield "refused"
+        pdf_text._pages = pages
+        print(pdf_text._main(10, 9999)["text"])"""
+    assert subprocess.check_output([sys.executable, "-c", script, own], input=b"").split() == [b"refused"] * 6
 
 
 def test_text_is_bounded_in_one_file_and_over_all(front, monkeypatch):

@@ -1,94 +1,250 @@
-"""A PDF page's text, with the part of its meaning that lies in where its letters stand.
+"""A PDF page's text, with the part of its meaning that lies in where its words stand.
 
-PDFium's own text has 106 for a million, and no sign of a table's empty cell or of code's indentation. So
-raised and lowered letters are marked as in TeX, and what follows a wide gap is padded to its column.
+A file may draw its words in any order, so lines are made from their places. Close words make a cell.
+A page's cells share one scale of columns, which is stretched wherever one of them would overrun its place.
+Raised and lowered letters are marked as in TeX.
 """
 
-import sys
-from collections.abc import Container, Iterable, Iterator
-from ctypes import c_double
-from itertools import pairwise
-from math import hypot
+import re
+import unicodedata
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import accumulate, groupby, pairwise
+from operator import attrgetter
 from statistics import median
-from typing import NamedTuple
 
-from pypdfium2 import raw
+from hearthnet.gateway.api.pdf_ink import Box
 
-UNKNOWN = "\ufffd"
 HIDDEN = "[Hidden text is left out]"
-# It says what is seen, since a chart's grid may cross a label too.
-CROSSED = "[Line drawn through: "
-# In the widths of a usual letter: from one letter to the next across a wide gap, and the most padding.
-_WIDE, _LAST_COLUMN = 4, 200
+DRAWING = "[Drawing]"
+# These two open before words, and a bracket closes them. They claim no meaning: a chart's grid overlaps too.
+CROSSED, FRAMED = "[Overlapped, perhaps struck out: ", "[Drawing around: "
+
+# These are in font sizes. The widest gap in a cell, one that is written as two spaces, and a usual space.
+_GAP, _DOUBLE, _SPACE = 0.95, 0.7, 0.35
+# How far apart the baselines of one line may be, and those of a line and of what is raised or lowered in it.
+_LEVEL, _SHIFTED = 0.25, 0.62
+# A letter that is smaller than this beside another is no power of it. The other may be a drop capital.
+_SMALLEST = 0.45
+# The most columns of padding across a page.
+_COLUMNS = 200
+# Of so many cells at the end of a column of prose or at its start, so many go on with a sentence.
+_SAMPLE, _FLOWING = 20, 4
+# A fraction with a slanted bar, which is no power.
+_SLANTED = re.compile(r" ?\^\{(\d+)\}(?:[/\u2044]_\{(\d+)\}|\u2044(\d+))")
 
 
-class _Letter(NamedTuple):
-    gap: str
-    """The white space that PDFium has before it."""
+@dataclass(slots=True, eq=False)
+class Word:
+    """Or a mark that stands among words."""
+
     text: str
-    along: float
-    up: float
+    ink: Box
+    left: float
+    right: float
+    base: float
     size: float
-    crossed: bool
+    mark: str = ""
+    spaced: bool = False
+    """Whether a space was typed before it."""
+    parted: bool = False
+    """Whether it begins a word, and is not only another kind of letter in one."""
+    alone: bool = False
+    """Whether it is no part of a line, as a turned word or a large drawing is none."""
+    loose: bool = False
+    """Whether it has no baseline of its own, as a drawing has none."""
+    order: int = 0
 
 
-def page_text(
-    page: object, places: Iterable[int], hidden: Container[int] = (), crossed: Container[int] = ()
-) -> str:
-    """`page` is PDFium's handle for a page's text. Each run of `hidden` characters becomes one mark."""
-    if not (letters := list(_letters(page, places, hidden, crossed))):
+class _Cell:
+    def __init__(self, word: Word) -> None:
+        self.words, self.main, self.left, self.right = [word], word, word.left, word.right
+        self.text, self.down = "", 0.0
+
+    def add(self, word: Word) -> None:
+        self.words.append(word)
+        self.right = max(self.right, word.right)
+        larger = word.size > 1.1 * self.main.size
+        if not word.loose and (self.main.loose or larger):
+            self.main = word
+
+    def distance(self, word: Word) -> float | None:
+        """From its baseline, if the word goes on with it."""
+        main, last = self.main, self.words[-1]
+        small, large = sorted((main.size, word.size))
+        gap, rise = (word.left - self.right) / large, abs(word.base - main.base)
+        if gap > _GAP or word.alone or main.alone:
+            return None
+        if min(rise, abs(word.base - last.base)) <= (2 if word.loose or main.loose else 1) * _LEVEL * small:
+            return rise
+        near = gap < _SPACE and word.left > self.right - 3 * large and word.left > main.left
+        return rise if near and rise <= _SHIFTED * large and small > _SMALLEST * large else None
+
+    def spell(self) -> str:
+        main, text, script, mark, right, loose = self.main, "", "", "", self.left, False
+        for word in self.words:
+            rise, smaller = (main.base - word.base) / main.size, word.size < 0.9 * main.size
+            shifted = abs(rise) > (0.1 if smaller else _LEVEL) and not word.loose
+            opening = ("^{" if rise > 0 else "_{") * shifted
+            gap = (word.left - right) / main.size
+            text += "}" * (bool(script) and (opening != script or word.mark != mark))
+            text += "]" * (bool(mark) and word.mark != mark)
+            apart = word.spaced or word.loose or loose or gap > (0.1 if word.parted and not opening else 0.2)
+            apart |= gap < -1 and not opening
+            text += " " * (apart + (gap > _DOUBLE)) * bool(text)
+            if not (word.text == HIDDEN and text.rstrip().endswith(HIDDEN)):
+                text += (
+                    word.mark * (word.mark != mark)
+                    + opening * (opening != script or word.mark != mark)
+                    + word.text
+                )
+            script, mark, right, loose = opening, word.mark, word.right, word.loose
+        return (text + "}" * bool(script) + "]" * bool(mark)).rstrip()
+
+
+def is_backwards(text: str) -> bool:
+    return unicodedata.bidirectional(text[-1]) in ("R", "AL")
+
+
+def one_line(words: list[Word]) -> str:
+    return " ".join(page_text(words).split())
+
+
+def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: False) -> str:
+    """`words` are in the order of their drawing. `divides` tells whether a rule runs down through a place."""
+    if not words:
         return ""
-    steps = [b.along - a.along for a, b in pairwise(letters) if not b.gap and b.along > a.along]
-    width, margin = median(steps or [5.0]), min(each.along for each in letters)
-    lines, script, base, last = [""], "", letters[0], letters[0]
-    crossing = False
-    for letter in letters:
-        step, rise = letter.along - last.along, letter.up - base.up
-        beside = step > -width and abs(rise) < 0.7 * base.size
-        wide = bool(letter.gap) and step > _WIDE * width
-        smaller = 0.45 * base.size < letter.size < 0.9 * base.size  # Less, and the base is a drop capital.
-        shifted = beside and not wide and smaller and abs(rise) > 0.1 * base.size
-        mark = ("^{" if rise > 0 else "_{") if shifted else ""
-        if script and mark != script:
-            lines[-1] += "}"
-        lines[-1] += "]" * (crossing > letter.crossed)
-        if "\n" in letter.gap and not beside:
-            lines.append("")
-        if wide or not lines[-1]:
-            column = round(min((letter.along - margin) / width, _LAST_COLUMN))
-            lines[-1] = (lines[-1] + "  " * bool(lines[-1])).ljust(column)
-        elif letter.gap.strip("\r\n") or (letter.gap and not (mark or script)):
-            lines[-1] += " "
-        lines[-1] += CROSSED * (letter.crossed > crossing) + mark * (mark != script) + letter.text
-        script, crossing, base, last = mark, letter.crossed, base if mark else letter, letter
-    spelt = "\n".join(lines) + "}" * bool(script) + "]" * crossing
+    usual = median([each.size for each in words])
+    for capital in (each for each in words if len(each.text) == 1 and usual < _SMALLEST * each.size):
+        beside = (each for each in words if abs(each.left - capital.right) < usual and each is not capital)
+        lines = [each for each in beside if capital.ink.shares(each.ink)[1] > 0]
+        if len(lines) > 1:  # It is a drop capital.
+            first = min(lines, key=attrgetter("base"))
+            capital.base, capital.size, capital.right = first.base, first.size, first.left
+    cells = _cells(words, divides)
+    for cell in cells:
+        cell.text, cell.down = cell.spell(), cell.main.base
+    _unfold(sorted((each for each in cells if each.main.order), key=lambda each: each.main.order), cells)
+    rows, written = _rows(cells), []
+    column = _scale(rows, words)
+    for row in rows:
+        line = ""
+        for cell in row:
+            line = (line + "  " * bool(line)).ljust(column[cell.left]) + cell.text
+        written.append(line)
+    runs = groupby(written, lambda line: line.strip() == HIDDEN)
+    spelt = _SLANTED.sub(
+        r" \1/\2\3", "\n".join(next(run) if hidden else "\n".join(run) for hidden, run in runs)
+    )
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def _letters(
-    page: object, places: Iterable[int], hidden: Container[int], crossed: Container[int]
-) -> Iterator[_Letter]:
-    """Their places are measured along their own lines, which may be turned."""
-    x, y, turn, gap, level = c_double(), c_double(), raw.FS_MATRIX(), "", None
-    text = ""
-    for at in places:
-        code = raw.FPDFText_GetUnicode(page, at)
-        hyphen = code == 2 and raw.FPDFText_IsHyphen(page, at)  # It stands for the line's end too.
-        named = not raw.FPDFText_HasUnicodeMapError(page, at)
-        if named and code in (9, 10, 13, 32):
-            gap += chr(code)
+def _rows(cells: list[_Cell]) -> list[list[_Cell]]:
+    rows, apart = list[list[_Cell]](), list[list[_Cell]]()
+    for cell in sorted(cells, key=attrgetter("down", "main.order")):
+        if cell.main.alone:
+            apart.append([cell])
+        elif rows and cell.down - rows[-1][0].down <= 2 * _LEVEL * min(cell.main.size, rows[-1][0].main.size):
+            rows[-1].append(cell)
+        else:
+            rows.append([cell])
+    return [sorted(row, key=attrgetter("left")) for row in sorted(rows + apart, key=lambda row: row[0].down)]
+
+
+def _cells(words: list[Word], divides: Callable[[Box], bool]) -> list[_Cell]:
+    """A narrow gap ends a cell too, if it has a rule in it, or the next word is in line with another cell."""
+
+    def gather(ends: Callable[[_Cell, Word], bool]) -> list[_Cell]:
+        cells, bands = [], defaultdict[int, list[_Cell]](list)
+        for word in sorted(words, key=attrgetter("left")):
+            reach = range(int(word.base - 1.5 * word.size) // 16, int(word.base + 1.5 * word.size) // 16 + 1)
+            near = [
+                (far, each)
+                for band in reach
+                for each in bands[band]
+                if (far := each.distance(word)) is not None
+            ]
+            if near and not ends(cell := min(near, key=lambda pair: pair[0])[1], word):
+                cell.add(word)
+            else:
+                cells.append(cell := _Cell(word))
+                bands[int(word.base) // 16].append(cell)
+        return cells
+
+    def is_ruled(cell: _Cell, word: Word) -> bool:
+        middle = int(word.base - word.size / 3)
+        return word.left - cell.right > 1 and divides(
+            Box(int(cell.right), middle, int(word.left) + 1, middle + 1)
+        )
+
+    def is_in_line(cell: _Cell, word: Word) -> bool:
+        gap, spaces = word.left - cell.right, [b.left - a.right for a, b in pairwise(cell.words[-5:])]
+        # In a line of prose, all gaps are alike.
+        wide = gap > _SPACE * word.size and not (len(spaces) > 3 and gap < 1.5 * max(spaces))
+        return is_ruled(cell, word) or (
+            wide
+            and (gap > _DOUBLE * word.size or not word.spaced)
+            and not lines.isdisjoint(_sides(word.left, word.right))
+        )
+
+    cells = gather(is_ruled)
+    short = (each for each in cells if len(each.words) < 3)
+    lines = {
+        (side, at + slack)
+        for each in short
+        for side, at in _sides(each.left, each.right)
+        for slack in (-1, 0, 1)
+    }
+    return gather(is_in_line) if lines else cells
+
+
+def _sides(left: float, right: float) -> list[tuple[int, int]]:
+    return list(enumerate(map(round, (left, (left + right) / 2, right))))
+
+
+def _unfold(drawn: list[_Cell], cells: list[_Cell]) -> None:
+    """Where prose goes on at the head of another column, that column is moved under the first."""
+    for at, (last, head) in enumerate(pairwise(drawn), 1):
+        if head.left <= last.left or head.down > last.down - _FLOWING * head.main.size:
             continue
-        if at in hidden and text == HIDDEN:
-            gap = ""
-            continue
-        raw.FPDFText_GetCharOrigin(page, at, x, y)
-        if y.value != level:  # Asking this of every letter would take twice as long.
-            raw.FPDFText_GetMatrix(page, at, turn)
-            level, scale = y.value, hypot(turn.a, turn.b) or 1
-            cos, sin = turn.a / scale, turn.b / scale
-            size = abs(raw.FPDFText_GetFontSize(page, at)) * hypot(turn.c, turn.d)
-        text = "-" if hyphen else chr(code) if named and 32 <= code <= sys.maxunicode else UNKNOWN
-        text = HIDDEN if at in hidden else text
-        along, up = x.value * cos + y.value * sin, y.value * cos - x.value * sin
-        yield _Letter(gap, text, along, up, size, at in crossed)
-        gap = "\n" * hyphen
+        before, after = (
+            [
+                each
+                for each in some
+                if len(each.text) > 15 and each.text[0].isalpha() and not each.text[0].isupper()
+            ]
+            for some in (drawn[max(at - _SAMPLE, 0) : at], drawn[at : at + _SAMPLE])
+        )
+        before = [each for each in before if each.right < head.left]
+        after = [each for each in after if each.left > last.right]
+        if len(before) >= _FLOWING and after:
+            top, foot = head.down - head.main.size, last.down + last.main.size / 2
+            gutter = (max(each.right for each in before) + min(each.left for each in after)) / 2
+            for cell in cells:
+                cell.down += (foot - top) * (cell.down > foot or (cell.down > top and cell.left > gutter))
+
+
+def _scale(rows: list[list[_Cell]], words: list[Word]) -> dict[float, int]:
+    """The column for each side of a cell. It grows with the place, so what is apart stays apart."""
+    places = sorted({side for row in rows for cell in row for side in (cell.left, cell.right)})
+    widths = [(each.right - each.left) / len(each.text) for each in words if each.text[0] != "["]
+    usual = 1 / max(median(widths or [10]), (places[-1] - places[0]) / _COLUMNS, 1)
+    steps = [usual * (right - left) for left, right in pairwise(places)]
+    starts = sorted(cell.left for row in rows for cell in row[1:])
+
+    def stretch(left: float, right: float, columns: int) -> None:
+        for at in range(bisect_left(places, left), bisect_left(places, right)):
+            steps[at] = max(steps[at], columns * (places[at + 1] - places[at]) / (right - left))
+
+    for row in rows:
+        for cell in row:
+            # A line of prose that runs across a table's columns belongs to none of them.
+            if len(row) > 1 or bisect_right(starts, cell.left) == bisect_left(starts, cell.right) < len(
+                starts
+            ):
+                stretch(cell.left, cell.right, len(cell.text))
+        for first, second in pairwise(row):
+            stretch(first.right, second.left, 2)
+    return dict(zip(places, map(round, accumulate(steps, initial=0)), strict=True))

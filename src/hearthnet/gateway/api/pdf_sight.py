@@ -1,146 +1,306 @@
-"""A PDF page's text as a reader sees it: without what is hidden, and with what a line is drawn through.
+"""A PDF page's words as a reader sees them: each in its place, and none that is hidden.
 
 A letter is seen if the page, drawn without it and with it, differs in its place.
 So the inkless text that OCR lays on a scan is never seen. Nothing says that the picture still shows it.
+Places are in pixels, from the top left of the page when it is turned so that most of its letters are upright.
 """
 
-import re
+import math
+import unicodedata
 from collections import Counter
+from collections.abc import Callable, Iterator
 from ctypes import addressof, c_double
-from functools import cached_property, lru_cache
-from math import ceil, hypot, pi, sqrt
-from operator import sub
+from dataclasses import dataclass, field
+from functools import cache
+from itertools import groupby, pairwise, product
+from operator import attrgetter, sub
 
 import pypdfium2
 from pypdfium2 import raw
 
-from hearthnet.gateway.api.pdf_lines import page_text
+from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts, cluster
+from hearthnet.gateway.api.pdf_ink import CONTRAST, Box, Ink, around
+from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN, Word, is_backwards
 
 # Pixels to a point, and the most pixels of a page.
 _SCALE, _PIXELS = 2, 8_000_000
-# The least difference that shows, of 255. Printers' black and screens' black differ by 35.
-_CONTRAST = 40
 # What is no more pixels high than this is judged whole.
 _DOT = 4
 # PDFium follows drawings within drawings less deep than this.
 _DEEPEST = 100
 # One letter in so many is asked which way it runs. Asking all made a full page a fifth slower.
 _TURN_STRIDE = 5
-# In font sizes above the baseline, from a letter's head down. An underline lies under the last.
-_HEIGHTS = [each / 100 for each in range(66, -1, -3)]
-# Those of them at which a line goes through a letter. A bar over a small one, as in a mean, is above the 7th.
-_THROUGH, _THROUGH_SMALL, _SMALL = range(4, 17), range(7, 17), 0.6
-# Dots and dashes are looked for at so many places in a font size. A gap is up to 0.7 of it, and a dash 1.5.
-_PLACES, _GAP, _DASH = 20, 14, 30
-_DASHES = re.compile(f"(?<!-)-{{1,{_DASH}}}( {{1,{_GAP}}}-{{1,{_DASH}}}(?!-))+")
+# These are in font sizes. A small letter's middle, over the baseline. An underline and a bar lie outside it.
+_BAND = 0.2, 0.38
+# The least gap between words, and that where PDFium has found one or the letters before it touch.
+_SPACE, _NARROW = 0.2, 0.11
+# A font may have digits of its own whose feet are raised above the first, or heads lowered under the second.
+_RAISED, _LOWERED = 0.2, 0.36
+# No script has more letters than this to a font size of width.
+_DENSEST = 12
+_BLANKS = frozenset((9, 10, 13, 32, 160))
+_FOUND, _TYPED = 1, 2
 
-# Left, top, right and bottom, in pixels.
-_Box = tuple[int, int, int, int]
+
+@dataclass(slots=True)
+class _Letter:
+    text: str
+    ink: Box
+    along: float
+    end: float
+    base: float
+    """These three are measured along and across its own line."""
+    size: float
+    turn: int
+    """In degrees."""
+    gap: int
+    """Whether a space was `_TYPED` before it, or `_FOUND` by PDFium."""
+    hidden: bool = False
+
+
+@dataclass
+class _Text:
+    """What is switched on and off as one: a text object, or those of a cluster."""
+
+    parts: list[object]
+    size: float
+    cos: float
+    sin: float
+    turn: int
+    spell: Callable[[int], str]
+    letters: list[_Letter] = field(default_factory=list)
 
 
 class Sight:
-    def __init__(self, page: pypdfium2.PdfPage) -> None:
-        """It switches the page's texts off."""
-        self._page, (self._left, _, _, self._top) = page, page.get_bbox()
-        self._scale = min(_SCALE, sqrt(_PIXELS / (page.get_width() * page.get_height())))
-        self._width = ceil(page.get_size()[page.get_rotation() // 90 % 2] * self._scale)
-        self.letters, self.turned = _upright(page)
+    def __init__(self, page: pypdfium2.PdfPage, fonts: Fonts) -> None:
+        """It turns the page, and switches its texts off."""
+        self._page, self._fonts, letters = page, fonts, _upright(page)
+        scale = self._scale = min(_SCALE, math.sqrt(_PIXELS / (page.get_width() * page.get_height())))
+        self._width, self._height = (math.ceil(each * scale) for each in page.get_size())
+        self.whole = Box(0, 0, self._width, self._height)
+        left, bottom, right, top = page.get_bbox()
+        turned = pypdfium2.PdfMatrix().translate(-left, -bottom).rotate(page.get_rotation())
+        left, _, _, top = turned.on_rect(left, bottom, right, top)
+        self._matrix = turned.translate(-left, -top).scale(scale, -scale).get()
         self.parts = list(page.get_objects(max_depth=_DEEPEST))
-        self.places = range(self.letters.count_chars())
-        self.hidden, self._crossed = set[int](), set[int]()
-        if self.places:
-            _switch([each.raw for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT], False)
-            self._bare = self._draw([])
-            self._height = len(self._bare) // (4 * self._width)
-            self._look()
+        written = [each for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT]
+        _switch([each.raw for each in written], False)
+        self._bare = bytes(self._draw([]))
+        self.ink = Ink(self._bare, self._width)
+        texts = self._texts(letters.raw, written)
+        self._letters = [letter for text in texts for letter in text.letters]
+        self.spelt = "".join([letter.text for letter in self._letters])
+        """With the hidden letters, since a font at fault may also draw nothing."""
+        self._look(texts)
+        _correct(self._letters)
+        self.words = list(self._words(self._letters))
+        for order, word in enumerate(self.words, 1):
+            word.order = order
+        for last, word in pairwise(self.words):
+            if last.alone and word.alone and min(last.ink.shares(word.ink)) > -3 * word.size:
+                word.base = last.base  # Turned lines stay together, in the order of their drawing.
 
-    def text(self) -> str:
-        return page_text(self.letters.raw, self.places, self.hidden, self._crossed)
+    def text_in(self, box: Box) -> str:
+        there = (each for each in self._letters if box.holds(each.ink))
+        runs = groupby(there, attrgetter("hidden"))
+        spelt = (
+            HIDDEN if hidden else "".join(" " * bool(each.gap) + each.text for each in run)
+            for hidden, run in runs
+        )
+        return " ".join("".join(spelt).split())
 
-    def text_in(self, left: float, bottom: float, right: float, top: float, lines: bool = True) -> str:
-        """That of the letters whose middles are there, on one line."""
-        places = (at for at, (x, y) in enumerate(self._middles) if left <= x <= right and bottom <= y <= top)
-        return " ".join(
-            page_text(self.letters.raw, places, self.hidden, self._crossed if lines else ()).split()
+    def box(self, left: float, bottom: float, right: float, top: float) -> Box:
+        """That of a place in the page's own measures."""
+        a, b, c, d, e, f = self._matrix
+        x0, x1, y0, y1 = (
+            a * left + c * top,
+            a * right + c * bottom,
+            b * left + d * top,
+            b * right + d * bottom,
+        )
+        x0, x1 = (x0, x1) if x0 < x1 else (x1, x0)
+        y0, y1 = (y0, y1) if y0 < y1 else (y1, y0)
+        return Box(int(x0 + e), int(y0 + f), int(x1 + e) + 1, int(y1 + f) + 1)
+
+    def bounds(self, part: pypdfium2.PdfObject) -> Box:
+        place = part.get_bounds()
+        while part := part.container:
+            place = part.get_matrix().on_rect(*place)
+        return self.box(*place)
+
+    def _texts(self, page: object, written: list[pypdfium2.PdfObject]) -> list[_Text]:
+        """In the order in which they are drawn."""
+        found: dict[int, _Text] = {}
+        (a, b, c, d, e, f), gap, text = self._matrix, 0, None
+        x, y, x0, x1, y0, y1 = (c_double() for _ in range(6))
+        loose = raw.FS_RECTF()
+        for at in range(raw.FPDFText_CountChars(page)):
+            code, named = raw.FPDFText_GetUnicode(page, at), not raw.FPDFText_HasUnicodeMapError(page, at)
+            if named and code in _BLANKS:
+                gap = max(gap, _FOUND if raw.FPDFText_IsGenerated(page, at) else _TYPED)
+            elif part := raw.FPDFText_GetTextObject(page, at):
+                if not (text := found.get(key := addressof(part.contents))):
+                    text = found[key] = self._text(page, at, part)
+                raw.FPDFText_GetCharOrigin(page, at, x, y)
+                raw.FPDFText_GetCharBox(page, at, x0, x1, y0, y1)
+                across, down = a * x.value + c * y.value + e, b * x.value + d * y.value + f
+                along, base = across * text.cos + down * text.sin, down * text.cos - across * text.sin
+                hyphen = code == 2 and raw.FPDFText_IsHyphen(page, at)
+                spelt = "-" if hyphen else text.spell(code) if named else UNKNOWN
+                ink = self.box(x0.value, y0.value, x1.value, y1.value)
+                if text.turn:  # Its ink is taken to be in the middle of its place.
+                    width = (ink.left + ink.right) * text.cos + (ink.top + ink.bottom) * text.sin - 2 * along
+                else:
+                    raw.FPDFText_GetLooseCharBox(page, at, loose)
+                    width = abs(a * (loose.right - loose.left) + c * (loose.top - loose.bottom))
+                text.letters.append(
+                    _Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap)
+                )
+                gap = 0
+        return list(self._accounted(found, written))
+
+    def _text(self, page: object, at: int, part: object) -> _Text:
+        raw.FPDFText_GetMatrix(page, at, turn := raw.FS_MATRIX())
+        (a, b, c, d, _, _), size = self._matrix, raw.FPDFText_GetFontSize(page, at)
+        x, y = size * (a * turn.a + c * turn.b), size * (b * turn.a + d * turn.b)
+        cos, sin = (x / length, y / length) if (length := math.hypot(x, y)) else (1.0, 0.0)
+        size = abs(size) * math.hypot(turn.c, turn.d) * self._scale
+        return _Text(
+            [part],
+            max(size, 1),
+            cos,
+            sin,
+            round(math.degrees(math.atan2(sin, cos))) % 360,
+            self._fonts.speller(part),
         )
 
-    @cached_property
-    def _middles(self) -> list[tuple[float, float]]:
-        boxes = (self.letters.get_charbox(at, loose=True) for at in self.places)
-        return [((left + right) / 2, (bottom + top) / 2) for left, bottom, right, top in boxes]
+    def _accounted(self, found: dict[int, _Text], written: list[pypdfium2.PdfObject]) -> Iterator[_Text]:
+        """A cluster becomes one letter. So does a text in which PDFium finds none, unless it is a copy."""
+        groups: dict[int, tuple[str | None, list[pypdfium2.PdfObject]]] = {}
+        for part in written:
+            key, said = cluster(part.raw) or (addressof(part.raw.contents), None)
+            groups.setdefault(key, (said, []))[1].append(part)
+        inked = cache(
+            lambda: {
+                (each.ink.left // 4, each.ink.top // 4) for text in found.values() for each in text.letters
+            }
+        )
+        spaced = False
+        for said, parts in groups.values():
+            known = [each for part in parts if (each := found.get(addressof(part.raw.contents)))]
+            if known and spaced:  # PDFium drops a space that is drawn by itself.
+                known[0].letters[0].gap = known[0].letters[0].gap or _FOUND
+            spaced = not known
+            if said is None and known:
+                yield known[0]
+            elif not (inks := [box for box in map(self.bounds, parts) if min(box.width, box.height) > 1]):
+                continue
+            elif known:
+                text, ink = known[0], around(inks)
+                first = text.letters[0]
+                end = max(x * text.cos + y * text.sin for x in ink[::2] for y in ink[1::2])
+                fits = said and len(said) <= _DENSEST * (1 + (end - first.along) / text.size)
+                first.text = "".join(map(text.spell, map(ord, said))) if said and fits else UNKNOWN
+                first.ink, first.end, text.letters, text.parts = (
+                    ink,
+                    end,
+                    [first],
+                    [each.raw for each in parts],
+                )
+                yield text
+            elif inked().isdisjoint(_squares(inks[0])):
+                letter = _Letter(
+                    UNKNOWN, ink := around(inks), ink.left, ink.right, ink.bottom, ink.height, 0, 0
+                )
+                yield _Text([each.raw for each in parts], ink.height, 1, 0, 0, chr, [letter])
 
-    def _look(self) -> None:
-        hidden = self.hidden
+    def _look(self, texts: list[_Text]) -> None:
         # Texts that overlap are drawn apart, or a label on a box would vouch for what is under it.
-        layers: list[tuple[bytearray, list[object], dict[int, _Box]]] = []
-        for text, boxes in self._texts():
-            lefts, tops, rights, bottoms = zip(*boxes.values(), strict=True)
-            left, top, right, bottom = min(lefts), min(tops), max(rights), max(bottoms)
-            x0, y0, x1, y1 = self._loose_box(min(boxes)) or (left, top, right, bottom)  # Commas are too low.
-            if not self._is_even(min(left, x0), min(top, y0), max(right, x1), max(bottom, y1)):
-                self._crossed.update(filter(self._is_crossed, boxes))
+        layers: list[tuple[bytearray, list[_Text]]] = []
+        for text in texts:
+            left, top, right, bottom = self._within(around([each.ink for each in text.letters]))
             middle, edge = (top + bottom) // 2 * self._width, min(2, (right - left) // 2)
             free = (each for each in layers if 1 not in each[0][middle + left + edge : middle + right - edge])
             if not (layer := next(free, None)):
-                layers.append(layer := (bytearray(self._width * self._height), [], {}))
+                layers.append(layer := (bytearray(self._width * self._height), []))
             taken, ones = layer[0], b"\1" * (right - left)
             for row in range(top * self._width, bottom * self._width, self._width):
                 taken[row + left : row + right] = ones
             layer[1].append(text)
-            layer[2].update(boxes)
-        for _, texts, boxes in layers:
-            drawn = self._draw(texts)
-            hidden.update(at for at, box in boxes.items() if not self._shows(drawn, *box))
-            for at in boxes.keys() & {each + step for each in hidden for step in (-1, 1)}:
-                left, top, right, bottom = boxes[at]  # At a box's end, a letter's side may stick out.
-                if not self._shows(
-                    drawn, left + (right - left) // 4, top, right - (right - left) // 4, bottom
-                ):
-                    hidden.add(at)
-        self._crossed -= hidden
+        letters = [(each, id(text)) for text in texts for each in text.letters]
+        for _, some in layers:
+            drawn, own = self._draw([part for text in some for part in text.parts]), set(map(id, some))
+            for text in some:
+                for letter in text.letters:
+                    letter.hidden = not self._shows(drawn, letter.ink)
+            for at in [at + step for at, (each, _) in enumerate(letters) if each.hidden for step in (-1, 1)]:
+                if 0 <= at < len(letters) and letters[at][1] in own and not (letter := letters[at][0]).hidden:
+                    # At a box's end, a letter's side may stick out.
+                    letter.hidden = not self._shows(drawn, letter.ink.grown(-(letter.ink.width // 4), 0))
 
-    def _texts(self) -> list[tuple[object, dict[int, _Box]]]:
-        """Each text with the places of its letters that are on the page."""
-        letters = self.letters.raw
-        found: dict[int, tuple[object, dict[int, _Box]]] = {}
-        x0, x1, y0, y1 = c_double(), c_double(), c_double(), c_double()
-        for at in self.places:
-            if raw.FPDFText_GetUnicode(letters, at) in (9, 10, 13, 32, 160):
-                continue
-            if not (text := raw.FPDFText_GetTextObject(letters, at)):
-                continue
-            _, boxes = found.setdefault(addressof(text.contents), (text, {}))
-            raw.FPDFText_GetCharBox(letters, at, x0, x1, y0, y1)
-            if box := self._box(x0.value, y1.value, x1.value, y0.value):
-                boxes[at] = box
+    def _words(self, letters: list[_Letter]) -> Iterator[Word]:
+        """Runs of letters that are alike in line, size and mark."""
+        runs: list[list[_Letter]] = []
+        for letter in letters:
+            if runs and _follows(runs[-1], letter):
+                runs[-1].append(letter)
             else:
-                self.hidden.add(at)
-        return [each for each in found.values() if each[1]]
+                runs.append([letter])
+        self.turned = any(
+            a[0].turn and a[0].turn == b[0].turn and abs(a[0].base - b[0].base) < 2 for a, b in pairwise(runs)
+        )
+        """Whether a turned line is in pieces, as in a table."""
+        for run in runs:
+            if run[0].hidden or not self.ink.is_near(around([each.ink for each in run]).grown(8, 8)):
+                yield self._word(run, "")
+                continue
+            # A word or a number is marked whole, and so is a turned line.
+            parts = [list(part) for _, part in groupby(run, lambda each: each.turn or _kind(each.text))]
+            for crossed, alike in groupby(parts, lambda part: any(map(self._is_crossed, part))):
+                yield self._word([each for part in alike for each in part], CROSSED * crossed)
 
-    def _loose_box(self, at: int) -> _Box | None:
-        """As high as the font, and not just as the letter."""
-        raw.FPDFText_GetLooseCharBox(self.letters.raw, at, loose := raw.FS_RECTF())
-        return self._box(loose.left, loose.top, loose.right, loose.bottom)
+    def _is_crossed(self, letter: _Letter) -> bool:
+        cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))
+        level, size = abs(cos) > abs(sin), letter.size
+        tall = min(letter.ink.height if level else letter.ink.width, 0.7 * size)
+        heights = letter.base - _BAND[0] * size, letter.base - max(_BAND[1] * size, 0.82 * tall)
+        corners = list(product((letter.along + 1.5, max(letter.end - 1.5, letter.along + 1.5)), heights))
+        xs, ys = (
+            [round(x * cos - y * sin) for x, y in corners],
+            [round(x * sin + y * cos) for x, y in corners],
+        )
+        return self.ink.crosses(Box(min(xs), min(ys), max(xs) + 1, max(ys) + 1), level)
 
-    def _box(self, left: float, top: float, right: float, bottom: float) -> _Box | None:
-        """None if its middle is off the page."""
-        x0, x1 = int((left - self._left) * self._scale), int((right - self._left) * self._scale) + 1
-        y0, y1 = int((self._top - top) * self._scale), int((self._top - bottom) * self._scale) + 1
-        if x0 >= 0 and y0 >= 0 and x1 <= self._width and y1 <= self._height:
-            return x0, y0, x1, y1
-        on = 0 < x0 + x1 < 2 * self._width and 0 < y0 + y1 < 2 * self._height
-        return (max(x0, 0), max(y0, 0), min(x1, self._width), min(y1, self._height)) if on else None
+    def _word(self, letters: list[_Letter], mark: str) -> Word:
+        first, ink = letters[0], self._within(around([each.ink for each in letters]))
+        text = HIDDEN if first.hidden else "".join([each.text for each in letters]).strip()
+        if first.turn or not ink.width * ink.height:
+            base = (ink.top + ink.bottom) / 2 + first.size / 3
+            return Word(text, ink, ink.left, ink.right, base, first.size, mark, alone=bool(first.turn))
+        left, right = min([each.along for each in letters]), max([each.end for each in letters])
+        left, right = max(left, 0), min(right, self._width)
+        return Word(
+            text, ink, left, right, first.base, first.size, mark, first.gap == _TYPED, bool(first.gap)
+        )
+
+    def _within(self, box: Box) -> Box:
+        left, top, right, bottom = box
+        if left >= 0 and top >= 0 and right <= self._width and bottom <= self._height:
+            return box
+        return Box(*(min(max(each, 0), most) for each, most in zip(box, 2 * self.whole[2:], strict=True)))
 
     def _draw(self, texts: list[object]) -> memoryview:
         _switch(texts, True)
-        upright = -self._page.get_rotation() % 360
-        drawn = self._page.render(self._scale, rotation=upright, prefer_bgrx=True)
+        drawn = self._page.render(self._scale, prefer_bgrx=True)
         _switch(texts, False)
         return memoryview(drawn.buffer).cast("B")
 
-    def _shows(self, drawn: memoryview, left: int, top: int, right: int, bottom: int) -> bool:
+    def _shows(self, drawn: memoryview, box: Box) -> bool:
         """In both halves, since a tail may stick out of a box. A small letter is drawn paler than it is."""
-        least, middle = min(_CONTRAST, (right - left) * (bottom - top) // 3), (top + bottom - 1) // 2
+        left, top, right, bottom = inside = self._within(box)
+        if inside is not box and not self.whole.grown(-1, -1).holds(box):
+            return False
+        least, middle = min(CONTRAST, (right - left) * (bottom - top) // 3), (top + bottom - 1) // 2
         bare, stride, length = self._bare, 4 * self._width, 4 * (right - left)
         halves = range(middle, top - 1, -1), range(middle, bottom)
         for rows in (
@@ -148,95 +308,88 @@ class Sight:
         ):
             for row in rows:
                 at = row * stride + 4 * left
-                if _difference(drawn[at : at + length], bare[at : at + length]) > least:
+                if any(
+                    map(least.__lt__, map(abs, map(sub, drawn[at : at + length], bare[at : at + length])))
+                ):
                     break
             else:
                 return False
         return True
 
-    def _is_even(self, left: int, top: int, right: int, bottom: int) -> bool:
-        """Whether all of a place has one colour. Most have, which spares looking for lines."""
-        drawn = self._bare
-        starts = range(4 * (top * self._width + left), 4 * bottom * self._width, 4 * self._width)
-        row = bytes(drawn[starts[0] : starts[0] + 4]) * (right - left)
-        return all(bytes(drawn[at : at + len(row)]) == row for at in starts)
 
-    def _is_crossed(self, at: int) -> bool:
-        """Whether a line runs across a letter, or a row of dots or dashes on plain ground does."""
-        raw.FPDFText_GetCharOrigin(self.letters, at, x := c_double(), y := c_double())
-        raw.FPDFText_GetMatrix(self.letters, at, turn := raw.FS_MATRIX())
-        size, (left, bottom, right, top) = (
-            raw.FPDFText_GetFontSize(self.letters, at),
-            self.letters.get_charbox(at),
-        )
-        across = ((left + right) / 2 - x.value) * turn.a + ((bottom + top) / 2 - y.value) * turn.b
-        middle = across / (hypot(turn.a, turn.b) ** 2 or 1)
-        height = (right - left) * abs(turn.c) + (top - bottom) * abs(turn.d)
-        through = _THROUGH_SMALL if height < _SMALL * size * hypot(turn.c, turn.d) ** 2 else _THROUGH
-
-        drawn, scale, width = self._bare, self._scale, self._width
-        rises = [(up * size * turn.c * scale, up * size * turn.d * scale) for up in _HEIGHTS]
-
-        def cut(place: float) -> str:
-            along = middle + place * size / _PLACES
-            column = (x.value + along * turn.a - self._left) * scale
-            row = (self._top - y.value - along * turn.b) * scale
-            starts = [4 * (int(row - up) * width + int(column + aside)) for aside, up in rises]
-            return _kind(b"".join([drawn[start : start + 4] for start in starts]), through)
-
-        if all(cut(place) in "-=" for place in (0, -_PLACES / 8, _PLACES / 8)):
-            return True
-        # Most letters have no dash within a gap's reach, which spares looking further.
-        if next((kind for place in range(_GAP + 1) if (kind := cut(place - 2)) != " "), "") != "-":
-            return False
-        reach = _GAP + _DASH + 1
-        found = _DASHES.finditer("".join(map(cut, range(-reach, reach + 1))))
-        return any(each.start() - 2 <= reach < each.end() + 2 for each in found)
+def _squares(box: Box) -> Iterator[tuple[int, int]]:
+    """Of four pixels' width, those where the box's first letter has its top left corner."""
+    return product(range(box.left // 4 - 1, box.left // 4 + 2), range(box.top // 4 - 1, box.bottom // 4 + 1))
 
 
-@lru_cache(4096)
-def _kind(pixels: bytes, through: range) -> str:
-    """What a cut down a letter meets where a line would go through it.
+def _correct(letters: list[_Letter]) -> None:
+    """Wherever an upright letter's ink is not where its code would have it, the ink counts."""
+    recent = ""  # The last letters, with ^ and _ for those that were raised and lowered here.
+    for letter in letters:
+        if letter.turn or letter.hidden:
+            continue
+        text, size = letter.text, letter.size
+        head, foot = (letter.base - letter.ink.top) / size, (letter.base - letter.ink.bottom) / size
+        if foot > _RAISED and text.isascii() and text.isalnum():
+            letter.base, letter.size, text = letter.base - 0.35 * size, 0.65 * size, "^"
+        elif head < (0.55 if recent.endswith(("^/", "/_")) else _LOWERED) and text in "0123456789":
+            letter.base, letter.size, text = letter.base + 0.15 * size, 0.65 * size, "_"
+        elif foot > 2.5 * _RAISED and unicodedata.category(text[0]) == "Lo":
+            letter.text = UNKNOWN  # It is an accent, which the file takes for its whole syllable.
+        elif text == "m" and head < 0.65 and -0.35 < foot < -0.12 - 1 / size:
+            letter.text = UNKNOWN  # With a tail it is a mu, in a font whose name doesn't tell.
+        recent = recent if text == recent[-1:] == "_" else recent[-1:] + text
+    # Chinese and Japanese may run downwards, with each letter upright.
+    wide = [each for each in letters if each.text > "\u2e80" and not each.turn]
+    steps = ((a, b) for a, b in pairwise(wide) if abs(a.along - b.along) < a.size / 2)
+    down = {id(each): each for a, b in steps if 0.5 < (b.base - a.base) / a.size < 1.5 for each in (a, b)}
+    for each in down.values() if 2 * len(down) > len(wide) else ():
+        each.along, each.end, each.base, each.turn = each.base - each.size, each.base, -each.along, 90
 
-    That is nothing (" "), a line with one colour above and below ("-"), several ("="), or an edge ("?").
-    """
-    if not pixels or all(max(pixels[at::4]) - min(pixels[at::4]) <= _CONTRAST for at in range(3)):
-        return " "
-    steps = [_difference(pixels[:3], pixels[at : at + 3]) for at in range(0, len(pixels), 4)]
-    plain = "".join(" " if step <= _CONTRAST // 8 else "-" for step in steps)
-    if not (marked := [at for at, step in enumerate(steps) if at in through and step > _CONTRAST]):
-        return " "
-    if " " not in plain[marked[0] :]:
-        return "?"
-    return "-" if len(plain[: through.stop].split()) == 1 else "="
+
+def _kind(text: str) -> object:
+    """It is the same for all of a number, or of a word in a script that has spaces."""
+    return 1 if text in "0123456789.," else 2 if text.isalpha() and text < "\u0e00" else object()
 
 
-def _upright(page: pypdfium2.PdfPage) -> tuple[pypdfium2.PdfTextPage, bool]:
-    """The page's letters, read with most of them upright, and whether others may be out of order.
+def _follows(word: list[_Letter], letter: _Letter) -> bool:
+    """Whether it goes on with that word. A turned or hidden line is one word, with its spaces."""
+    last = word[-1]
+    size, whole = last.size, bool(last.turn) or last.hidden
+    if last.hidden != letter.hidden or last.turn != letter.turn or abs(letter.size - size) > 0.05 * size:
+        return False
+    if abs(letter.base - last.base) > 0.1 * size:
+        return False
+    gap = (letter.along - last.end) / size
+    if gap < 0 and letter.along < last.along + 0.4 * (last.end - last.along) and letter.ink != last.ink:
+        accented = any(unicodedata.category(each.text[-1]) in ("Mn", "Sk", "Lm") for each in (last, letter))
+        return (accented or is_backwards(letter.text)) and letter.end > last.along - 2 * _SPACE * size
+    tight = not last.turn and len(word) > 1 and last.along - word[-2].end < 0.03 * size
+    if letter.gap == _TYPED or gap > (_NARROW if letter.gap or tight else _SPACE):
+        letter.gap = letter.gap or _FOUND
+        letter.text = " " * (whole and gap < 1) + letter.text
+        return whole and gap < 1
+    return True
 
-    PDFium orders words from the left of the page as it is shown, whichever way they run.
-    """
+
+def _upright(page: pypdfium2.PdfPage) -> pypdfium2.PdfTextPage:
+    """Turns the page so that most of its letters are upright, and gives them."""
     letters, shown = page.get_textpage(), page.get_rotation()
     sample = range(0, letters.count_chars(), _TURN_STRIDE)
     written = (at for at in sample if not raw.FPDFText_IsGenerated(letters.raw, at))
     turns = Counter(_turn(letters.raw, at) for at in written)
-    if (most := max(turns, key=turns.__getitem__, default=shown)) != shown:
-        page.set_rotation(most)
-        letters = page.get_textpage()
-        page.set_rotation(shown)
-    return letters, any((turn - most) % 360 >= 180 for turn in turns)
+    if (most := max(turns, key=turns.__getitem__, default=shown)) == shown:
+        return letters
+    page.set_rotation(most)
+    return page.get_textpage()
 
 
 def _turn(letters: object, at: int) -> int:
     """The page's rotation that brings a letter most nearly upright. A negative size turns it over."""
-    quarters: int = round(raw.FPDFText_GetCharAngle(letters, at) * -2 / pi)
+    quarters: int = round(raw.FPDFText_GetCharAngle(letters, at) * -2 / math.pi)
     return 90 * (quarters + (2 if raw.FPDFText_GetFontSize(letters, at) < 0 else 0)) % 360
 
 
 def _switch(parts: list[object], on: bool) -> None:
     for each in parts:
         raw.FPDFPageObj_SetIsActive(each, on)
-
-
-def _difference(first: bytes | memoryview, second: bytes | memoryview) -> int:
-    return max(map(abs, map(sub, first, second)), default=0)

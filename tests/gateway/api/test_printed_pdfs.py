@@ -1,0 +1,214 @@
+"""Pages that other programs make from known content are read rightly, or marked where they aren't.
+
+Each kind of page draws its content from a seed. It yields the page's blocks, and a check of what was read.
+"""
+
+import json
+import os
+import re
+from random import Random
+
+import pytest
+
+from hearthnet.gateway.api.pdf_fonts import UNKNOWN
+from hearthnet.gateway.api.pdf_lines import CROSSED, DRAWING, FRAMED, HIDDEN
+from hearthnet.gateway.api.pdf_marks import EMPTY
+from tests.gateway.api.printers import Chromium, LibreOffice, Typst
+
+pytestmark = pytest.mark.real
+
+SEED = int(os.environ.get("SEED", 1))
+WORDS = re.findall(
+    r"\w+",
+    """tenant pays rent before fifth day every month office finds quality goods jumping effort
+little will minimum width shall notice given writing keys returned deposit repair""",
+)
+THAI = "ผู้เช่าต้องชำระค่าเช่าภายในวันที่ห้าของทุกเดือน"
+SENTENCES = [
+    "किराया तीन दिन में दिया जाएगा।",
+    "स्थिति की पुष्टि प्रबंधक करेंगे।",
+    "ভাড়া তিন দিনের মধ্যে দিতে হবে।",
+    "வாடகை மூன்று நாட்களில் செலுத்தப்படும்",
+    THAI,
+    "Арендатор платит до пятого числа.",
+    "Πληρώνεται εγκαίρως.",
+    "租金应在每月五日之前支付。",
+    "Người thuê phải trả tiền trước ngày mùng năm.",
+]
+
+
+def words(random, count):
+    return " ".join(random.choices(WORDS, k=count))
+
+
+def amount(random):
+    return f"{random.randrange(1, 10 ** random.randint(3, 6)) / 100:,.2f}"
+
+
+def reads(*parts):
+    """A check that the page says just that, however it is spaced."""
+
+    def check(text):
+        assert " ".join(text.split()) == " ".join(parts)
+
+    return check
+
+
+def prose(printer, random):
+    parts = [words(random, count) for count in (3, 50, 2, 40)]
+    title, first, stressed, rest = parts
+    size = random.randint(8, 13)
+    yield (
+        [printer.line(title, size=20), printer.line(first, printer.underlined(stressed), rest, size=size)],
+        reads(*parts),
+    )
+    yield [printer.columns(flowing := words(random, 90))], reads(flowing)
+
+
+def receipts_and_slides(printer, random):
+    rows = [[words(random, 2), amount(random)] for _ in range(4)]
+    table = printer.table(rows, [160, 70], random.randint(8, 12), False, "right")
+    yield (
+        [printer.line("Receipt"), printer.rule(), table, printer.rule()],
+        reads("Receipt", *map(" ".join, rows)),
+    )
+    yield [printer.logo(), table], reads(DRAWING, *map(" ".join, rows), "[Pictures are left out]")
+    items = [words(random, 3) for _ in range(3)]
+    slide = [printer.line("Plans", size=32), printer.bullets(items, random.randint(14, 24))]
+    yield slide, reads("Plans", *(f"• {each}" for each in items))
+
+
+def under_headings(heads, rows):
+    def check(text):
+        assert "[" not in text
+        top = next(line for line in text.splitlines() if heads[1] in line)
+        spans = [found.span() for found in re.finditer(r"\S+", top)]
+        for name, *values in rows:
+            line = next(line for line in text.splitlines() if line.lstrip().startswith(name.split()[0]))
+            read = [""] * len(heads)
+            for found in re.finditer(r"\S+", line):
+                at = min(range(len(heads)), key=lambda at: abs(sum(spans[at]) - sum(found.span())))
+                if not found[0].isalpha() or found[0] == "x":
+                    read[at] = found[0]
+            assert read[1:] == values
+
+    return check
+
+
+def tables(printer, random):
+    for ruled in True, False:
+        heads, names = ["Details", "Debit", "Credit", "Balance"], ["Anna", "Boris", "Carla", "Dario", "Elena"]
+        rows = [
+            [
+                f"{name} {'little will ' * random.randint(0, 3)}",
+                *random.sample(["", amount(random)], 2),
+                amount(random),
+            ]
+            for name in names
+        ]
+        align = random.choice(["left", "center", "right"])
+        yield (
+            [printer.table([heads, *rows], [210, 56, 56, 56], random.randint(7, 10), ruled, align)],
+            under_headings(heads, rows),
+        )
+        heads = ["Name", "Mo", "Tu", "We", "Th", "Fr"]
+        rows = [[name, *random.choices(["", "", "x", "8"], k=5)] for name in names]
+        yield (
+            [printer.table([heads, *rows], [50, *[random.randint(21, 26)] * 5], 9, ruled, "center")],
+            under_headings(heads, rows),
+        )
+
+
+def forms(printer, random):
+    for round in True, False:
+        blocks, parts = [], []
+        for _ in range(3):
+            question, yes, size = words(random, 3), random.random() < 0.5, random.randint(9, 13)
+            blocks.append(
+                printer.line(
+                    question, printer.box(yes, round), "Yes", printer.box(not yes, round), "No", size=size
+                )
+            )
+            ticks = ["[ ]", "[x]"] if isinstance(printer, LibreOffice) else [EMPTY, DRAWING]
+            parts += question, ticks[yes], "Yes", ticks[not yes], "No"
+        yield blocks, reads(*parts)
+    entries = [(name, amount(random)) for name in ("Income", "Debts")]
+
+    def check(text):
+        assert text.replace(FRAMED, "").replace("]", "").split() == [*entries[0], *entries[1]]
+
+    yield [printer.line(name, printer.entry(value)) for name, value in entries], check
+    options = random.sample(["No", "Yes", "Single", "Married"], 3)
+    shown = [*options]
+    shown[at], options[at] = printer.circled(options[at := random.randrange(3)]), f"{FRAMED}{options[at]}]"
+    yield [printer.line("Circle one:", *shown)], reads("Circle one:", *options)
+
+
+def strikes(printer, random):
+    for how in printer.STRIKES:
+        before, struck, after = (
+            words(random, 2),
+            random.choice([amount(random), words(random, 2)]),
+            words(random, 2),
+        )
+
+        def check(text, before=before, struck=struck, after=after):
+            # Typed strikes may run on into the next word, or be cut off.
+            text = " ".join(re.sub(rf"[/X]|(?<=[/X]\]){re.escape(HIDDEN)}", "", text).split())
+            assert text.startswith(f"{before} {CROSSED}") and text.count("]") == 1
+            marked, rest = text.removeprefix(f"{before} {CROSSED}").split("]")
+            assert struck in marked and (marked + rest).split() == f"{struck} {after}".split()
+            assert after.split()[-1] in rest
+
+        yield [printer.line(before, printer.struck(struck, how), after, size=random.randint(8, 16))], check
+
+
+def stamps(printer, random):
+    stamp, body = random.choice(["CANCELLED", "VOID", "PAID TWICE"]), words(random, 70)
+
+    def check(text):
+        assert stamp in text and (CROSSED in text or DRAWING in text)
+        assert sorted(
+            re.findall(r"\b[a-z]+\b", re.sub(r"\[(Overlapped.*?:|[A-Z][a-z -]+\])", "", text))
+        ) == sorted(body.split())
+
+    yield [printer.stamp(stamp), printer.line(body)], check
+
+
+def numbers(printer, random):
+    for large in True, False:
+        whole, over, under = (str(random.randrange(1, 10 ** random.randint(1, 3))) for _ in range(3))
+        line = printer.line("Add", whole, printer.fraction(over, under, large), "cups")
+        yield [line], reads("Add", whole, f"[{over} over {under}]", "cups")
+    power = str(random.randrange(2, 30))
+    yield [printer.line("About", printer.power("10", power), "cells")], reads(f"About 10^{{{power}}} cells")
+    key, letter = random.choice([("m", "μ"), ("W", "Ω"), ("D", "Δ")])
+    yield [printer.line("Give 50", printer.symbol(key) + "g", "daily")], reads(f"Give 50 {letter}g daily")
+
+
+def scripts(printer, random):
+    lines = random.sample(SENTENCES, len(SENTENCES))
+    if isinstance(printer, Typst):  # Its own map has a Thai accent stand for the whole syllable.
+        lines.remove(THAI)
+        yield [printer.line(THAI)], lambda text: UNKNOWN in text or reads(THAI)(text)
+    yield [printer.line(printer.text(each), size=random.randint(10, 16)) for each in lines], reads(*lines)
+
+
+KINDS = prose, receipts_and_slides, tables, forms, strikes, stamps, numbers, scripts
+
+
+@pytest.mark.parametrize("program", [LibreOffice, Chromium, Typst])
+def test_printed_pages_are_read_as_they_were_written(front, request, tmp_path, program):
+    printer = program(request.getfixturevalue("browser") if program is Chromium else tmp_path)
+    random = Random(SEED)
+    cases = [(kind.__name__, *case) for _ in range(3) for kind in KINDS for case in kind(printer, random)]
+    (tmp_path / "pages.pdf").write_bytes(file := printer.print([blocks for _, blocks, _ in cases]))
+    reply = json.load(front.send("/hearthnet/text", file))
+    assert "text" in reply, reply
+    wrong = []
+    for (kind, _, check), text in zip(cases, re.split(r"\[Page \d+\]\n?", reply["text"])[1:], strict=True):
+        try:
+            check(text)
+        except (AssertionError, StopIteration) as error:
+            wrong.append(f"{kind}, page {cases.index((kind, _, check)) + 1}: {error}\n{text}")
+    assert not wrong, "\n".join(wrong)

@@ -92,6 +92,21 @@ def test_calls_refuse_nothing_while_blocks_are_on_time():
     assert not refused(rig)
 
 
+def test_a_call_by_one_door_of_many_refuses_queries_once_it_has_been_open_for_five_blocks():
+    """Their other doors may be down. No one is withdrawn for that yet."""
+    rig = Rig(relays=20, hosts=5)
+    rig.block(
+        *(rig.calling(host, rig.name_of[rig.roster.doors(rig.node(host))[0].id]) for host in ("h0", "h1"))
+    )
+    states = []
+    for _ in range(6):
+        rig.block()
+        states.append(refused(rig))
+    assert states == [False] * 3 + [True] * 3 and rig.roster.present == 5
+    rig.block(rig.answer("h0"))
+    assert not refused(rig)
+
+
 def test_colluders_who_hold_up_a_block_and_call_everyone_get_no_model_refused():
     rig = Rig(relays=20, hosts=100)
     false_calls = (rig.calling(host, door) for host in names("h", 100) for door in names("r", 3))

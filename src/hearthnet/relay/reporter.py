@@ -3,20 +3,28 @@
 from collections.abc import Mapping, Sequence
 
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.consensus.offers import OFFER_SECONDS
+from hearthnet.ledger.consensus.pulse import MAX_SKEW_MS
+from hearthnet.ledger.consensus.witnesses import WAIT_FOR_ALL_SECONDS
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Called, Change, Listed, Rehoused
+from hearthnet.ledger.state.calls import CREDIBLE_DOORS
 from hearthnet.ledger.state.transactions import MAX_CALLED, Call, encode_transaction
 from hearthnet.ledger.view import Ledger
+from hearthnet.net.relay_links import LONGEST_REDIAL_SECONDS
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.wire import CALLED
 
 LOOK_SECONDS = 1.0
-# A host that is paused or cut off closes no link, so each is asked for a sign of life this often.
-EXPECT_SECONDS = 5.0
-# How long a host may take to learn of a new door, or to dial one that has restarted.
+# How long a host may take to learn of a new door.
 ARRIVAL_SECONDS = 12.0
 # A live host that loses its link dials again within a second.
 REDIAL_SECONDS = 1.5
+# How long it may take to dial a door that has restarted.
+RETURN_SECONDS = LONGEST_REDIAL_SECONDS + 0.4
+
+# After a power cut, the doors' calls are in the first block, which waits this long for a missing host.
+assert RETURN_SECONDS + OFFER_SECONDS < WAIT_FOR_ALL_SECONDS
 
 
 class Reporter:
@@ -32,11 +40,10 @@ class Reporter:
         """The hosts whose door this is, and from when each is missed unless it has a link."""
         self._called: set[int] = set()
         """Those that have been called since the last block."""
-        # A host's doors take turns, so the first of them notices its silence early.
-        self._expect_at = runtime.now() + EXPECT_SECONDS * key.id[1] / 256
+        self._started = runtime.now()
         self._on_advance(None)
         ledger.watch(self._on_advance)
-        runtime.call_later(LOOK_SECONDS, self._look)
+        runtime.call_later(RETURN_SECONDS % LOOK_SECONDS, self._look)
 
     def _own_host(self, number: int) -> Node | None:
         roster = self._ledger.roster
@@ -51,27 +58,41 @@ class Reporter:
                 case Listed(Node(number=number)) | Rehoused(number) | Called(number):
                     numbers.append(number)
         for host in filter(None, map(self._own_host, numbers)):
-            self._hosts.setdefault(host.number, self._runtime.now() + ARRIVAL_SECONDS)
+            self._hosts.setdefault(host.number, self._due(host, is_new=changes is not None))
             self._tell(host)
+        if changes is None:
+            self._runtime.call_later(0, self._call_missed)
+
+    def _due(self, host: Node, is_new: bool) -> float:
+        """A door that restarts may have been about to call. It waits only if the others can do without it."""
+        if is_new:
+            return self._runtime.now() + ARRIVAL_SECONDS
+        return self._started + RETURN_SECONDS * (len(host.doors) > CREDIBLE_DOORS)
 
     def _look(self) -> None:
         self._runtime.call_later(LOOK_SECONDS, self._look)
-        now, lost = self._runtime.now(), []
-        if expects := now >= self._expect_at:
-            self._expect_at = now + EXPECT_SECONDS
-        for number, missed_from in list(self._hosts.items()):
+        now, turn = self._runtime.now(), int(self._runtime.wall() / LOOK_SECONDS)
+        for number in list(self._hosts):
             if (host := self._own_host(number)) is None:
                 del self._hosts[number]
             elif links := self._links.get(host.id):
                 self._hosts[number] = now + REDIAL_SECONDS
                 self._tell(host)
-                if expects:
+                # A host that is paused or cut off closes no link, so its doors take turns to ask after it.
+                if host.doors[turn % len(host.doors)] == self._ledger.roster.nodes[self._key.id].number:
                     links[-1].expect()
             elif not host.sealing_key:
                 self._hosts[number] = now + ARRIVAL_SECONDS
-            elif now >= missed_from and number not in self._called:
-                lost.append(number)
-        if lost and self._ledger.leased():
+        self._call_missed()
+
+    def _call_missed(self) -> None:
+        """A door that has restarted has no lease yet. After a longer halt, the ledger calls hosts itself."""
+        ledger, now = self._ledger, self._runtime.now()
+        due = (self._own_host(number) for number, missed_from in self._hosts.items() if missed_from <= now)
+        missed = (host for host in due if host and host.sealing_key and not self._links.get(host.id))
+        lost = [host.number for host in missed if host.number not in self._called]
+        age = self._runtime.wall() - (ledger.time + MAX_SKEW_MS) / 1000
+        if lost and (ledger.leased() or age < ledger.roster.parameters.lease_seconds):
             self._call(lost)
 
     def _tell(self, host: Node) -> None:

@@ -19,7 +19,7 @@ from collections.abc import Iterable, Iterator, Set
 from msgspec.structs import replace
 
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Called, Roster
+from hearthnet.ledger.roster import Called
 from hearthnet.ledger.state import membership
 from hearthnet.ledger.state.draft import Draft, OpenCall
 from hearthnet.ledger.state.transactions import Call
@@ -28,13 +28,17 @@ from hearthnet.ledger.state.transactions import Call
 SHORT_MS = 5000
 LONG_MS = 19_000
 LONGEST_BLOCK_MS = 2000
+# Five blocks. The other doors may be down, so a host that leaves any call open for longer isn't counted on.
+DOUBTED_MS = 9000
 # Silent doors can hide a death for this long. One host in six has two lying ones, who can call it this often.
 RECALL_MS = 60_000
+# So many doors' calls are believed, or half of a host's doors' where that is fewer.
+CREDIBLE_DOORS = 2
 # The ledger's own calls for each silent member, and the most in one block.
 TURNS_A_SILENCE = 4
 TURNS_A_BLOCK = 64
 
-assert 2 * LONGEST_BLOCK_MS < SHORT_MS < LONG_MS < RECALL_MS
+assert 2 * LONGEST_BLOCK_MS < SHORT_MS < DOUBTED_MS < LONG_MS < RECALL_MS
 
 
 def call(draft: Draft, signer: bytes, body: Call) -> None:
@@ -44,7 +48,7 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
         account, pending = draft.accounts[host.id], draft.calls.get(host.number)
         callers = account.callers if account.called_in == draft.epoch else ()
         doors = pending.doors if pending else ()
-        needless = body.time <= account.stamp or len(doors) >= 2 or door.number in doors
+        needless = body.time <= account.stamp or len(doors) >= CREDIBLE_DOORS or door.number in doors
         most = len(host.doors) // 2
         again = len(callers) >= most and body.time >= account.stamp + RECALL_MS
         # An answer that is older than this door's call may end the open one, so joining that is free.
@@ -57,8 +61,9 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
 
 def overdue(draft: Draft) -> list[Node]:
     """The hosts whose time to answer was up when the block began."""
-    calls = draft.calls.flattened()
-    return [draft.roster.numbered[number] for number in sorted(calls) if _is_up(draft, calls[number])]
+    return [
+        draft.roster.numbered[number] for number in sorted(draft.calls.flattened()) if _is_up(draft, number)
+    ]
 
 
 def end_block(draft: Draft, gone: Set[bytes]) -> list[Node]:
@@ -85,15 +90,20 @@ def open_call(draft: Draft, host: Node, doors: tuple[int, ...]) -> None:
         draft.emit(Called(host.number, True))
 
 
-def is_credible(pending: OpenCall, roster: Roster, missing: int = 0) -> bool:
+def is_credible(draft: Draft, number: int, missing: int = 0) -> bool:
     """With half of usual gone an outage is likely, and colluders could close the network by leaving."""
-    return len(pending.doors) >= 2 or 2 * (roster.present - missing) <= roster.usual
+    roster, callers = draft.roster, len(draft.calls[number].doors)
+    by_doors = callers >= CREDIBLE_DOORS or 2 * callers >= len(roster.numbered[number].doors) > 0
+    return by_doors or 2 * (roster.present - missing) <= roster.usual
+
+
+def has_waited(draft: Draft, number: int, milliseconds: int) -> bool:
+    return draft.registers.call_clock - draft.calls[number].clock >= milliseconds
 
 
 def _reachable(draft: Draft, numbers: Iterable[int]) -> Iterator[Node]:
     return (host for host in map(draft.roster.numbered.get, numbers) if host and host.sealing_key)
 
 
-def _is_up(draft: Draft, pending: OpenCall) -> bool:
-    wait = SHORT_MS if is_credible(pending, draft.roster) else LONG_MS
-    return draft.registers.call_clock - pending.clock >= wait
+def _is_up(draft: Draft, number: int) -> bool:
+    return has_waited(draft, number, SHORT_MS if is_credible(draft, number) else LONG_MS)

@@ -40,8 +40,11 @@ def assess(draft: Draft) -> None:
     called = {n: call for n, call in draft.calls.flattened().items() if judging(roster.numbered[n])}
     draft.register(sample=tuple(number for number in draft.registers.sample if number in called))
     doubted = _go_on_counting(draft)
-    lost = {n for n, call in called.items() if n in roster.pooled and calls.is_credible(call, roster)}
-    lost = {n for n, call in called.items() if calls.is_credible(call, roster, missing=len(lost))}
+    # Guard: test_a_call_by_one_door_of_many_refuses_queries_once_it_has_been_open_for_five_blocks
+    # Without it: silent = set[int]()
+    silent = {n for n in called if calls.has_waited(draft, n, calls.DOUBTED_MS)}
+    lost = {n for n in roster.pooled.intersection(called) if calls.is_credible(draft, n)}
+    lost = silent | {n for n in called if calls.is_credible(draft, n, missing=len(lost))}
     longest = calls.SHORT_MS + 1000 * draft.parameters.block_seconds
     late = {number for number in lost if draft.time - called[number].time >= longest}
     short = _short_of(draft, lost, doubted), _short_of(draft, late, doubted)

@@ -1,0 +1,60 @@
+"""Promise 5 on whole nodes: refusals begin within 30 s of losing the jurors, however relays restart."""
+
+import random
+from functools import partial
+
+import pytest
+
+from hearthnet.lab.network import Network
+from hearthnet.ledger.refusals import refusal
+
+PROMISED_SECONDS = 30
+
+
+def serves(gateway):
+    """A query would hurry the gateway, and an idle one is the last to hear."""
+    ledger = gateway.ledger
+    return ledger.leased() and not refusal(ledger.roster, "standin", ledger.heard_within)
+
+
+def last_served(network, lost, fault, cuts):
+    """Seconds from the loss of these hosts. Each cut is a relay, and when it stops and starts again."""
+    world, start, last = network.world, network.world.time, 0.0
+    assert all(map(serves, network.gateways.values()))
+    for host in lost:
+        getattr(network.machines[host], fault)()
+    for relay, down, up in cuts:
+        world.at(start + down, network.machines[relay].crash)
+        world.at(start + up, partial(network.restart, relay))
+    while world.time < start + 45:
+        world.run(0.25)
+        last = world.time - start if any(map(serves, network.gateways.values())) else last
+    return last
+
+
+def club(seed, relays, hosts):
+    """Each relay's owner has a host, and clocks are as wrong as they may be."""
+    network, lot = Network(seed, relays, hosts, gateways=2, shared_operators=True), random.Random(seed)
+    for node, machine in network.machines.items():
+        machine.skew = lot.choice((-2, 0, 2))
+        network.restart(node)  # `start` would wait for hosts with one door, which only judge.
+    network.world.run(lot.uniform(25, 35))
+    return network, lot
+
+
+def drawn(seed):
+    relays = (2, 3, 4, 7)[seed % 4]
+    network, lot = club(seed, relays, max(5, relays + 2))
+    hosts, cuts = list(network.hosts), []
+    cut = lot.sample(list(network.relays), lot.choice((0, 1, lot.randint(1, relays), relays, relays)))
+    moment, stagger = lot.uniform(0, 13), lot.choice((0, 0, 3))
+    for _ in range(lot.choice((1, 1, 2, 4))):
+        off = lot.choice((lot.uniform(1, 13), lot.uniform(1, 4), 100))
+        cuts += [(relay, moment + stagger * n, moment + stagger * n + off) for n, relay in enumerate(cut)]
+        moment += off + lot.uniform(5, 12)
+    return network, lot.sample(hosts, len(hosts) - 3), lot.choice(("crash", "pause")), cuts
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_lost_jurors_are_refused_within_30_s_whatever_their_doors_and_however_relays_restart(seed):
+    assert last_served(*drawn(seed)) <= PROMISED_SECONDS

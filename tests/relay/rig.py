@@ -53,6 +53,14 @@ class Labouring(Replica):
             pass
 
 
+class SlowToCheck(Replica):
+    """Each follower's message takes it as long as a relay's join."""
+
+    def on_message(self, link, message):
+        time.sleep(0.003)
+        super().on_message(link, message)
+
+
 class CountingMembers(Replica):
     def obstacle(self):
         return str(sum(isinstance(each, Member) for each in gc.get_objects()))

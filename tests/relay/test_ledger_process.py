@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from hearthnet.ledger.follow import checkpoints, marks
-from hearthnet.ledger.follow.messages import MESSAGES, Follow, Heads
+from hearthnet.ledger.follow.messages import MESSAGES, Follow, Heads, WantMembership
 from hearthnet.node.service import wait_until
 from hearthnet.relay import ledger_process
 from tests.relay import rig
@@ -87,6 +87,21 @@ def test_it_feeds_links_and_closes_one_that_breaks_the_protocol(with_ledger):
         )
 
     with_ledger(scene)
+
+
+@pytest.mark.parametrize("address", ["192.0.2.1", "192.0.2.2"])
+def test_one_addresss_flood_holds_up_no_other_link(with_ledger, address):
+    """The flood is ten seconds of work, and the quiet link's request comes behind all of it."""
+
+    async def scene(ledger, saved):
+        flood, quiet = [Caller() for _ in range(50)], Caller()
+        quiet.address, request, ahead = address, MESSAGES.encode(WantMembership(bytes(32))), []
+        quiet.send = lambda _: ahead.append(sum(len(link.replies) for link in flood))
+        for link in (*flood * 64, quiet):
+            ledger.on_message(link, request)
+        assert await wait_until(lambda: ahead, 60) and ahead[0] < 50 * 16
+
+    with_ledger(scene, rig.SlowToCheck)
 
 
 def test_it_says_who_is_a_member_and_one_that_dies_says_neither(with_ledger, folder):

@@ -1,7 +1,8 @@
 """The inside of a relay's ledger process: the lane, with the store and the links to other ledgers.
 
 Invariants:
-1. No vote waits for the forwarder. Followers' requests come through it, and get a slice of each turn.
+1. No vote waits for the forwarder. Followers' requests come through it, take `Turns`, and get a slice of
+   the process's time.
 2. The process shares its forwarder's lock on the folder, so no other opens the store until both are gone.
 3. It stands still while the forwarder is paused or hangs. A relay that carries nothing must not seem alive.
 """
@@ -22,10 +23,11 @@ from typing import Any
 from hearthnet.ledger.consensus.feed import MAX_BACKLOG_BYTES
 from hearthnet.ledger.consensus.replica import Continuity, Replica
 from hearthnet.ledger.roster import Change
-from hearthnet.net.pipe import Pipe
+from hearthnet.net.pipe import SLICE_SECONDS, Pipe
 from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
+from hearthnet.net.subscriber import subscriber
 from hearthnet.net.wire import Record, encode
 from hearthnet.node import child, system
 from hearthnet.node.config import RelayConfig
@@ -35,6 +37,7 @@ from hearthnet.node.garbage import collect_regularly
 from hearthnet.node.logs import start_logging
 from hearthnet.node.state import open_state
 from hearthnet.relay.lane import Guesses, Lane
+from hearthnet.relay.turns import Turns
 
 log = logging.getLogger(__name__)
 
@@ -137,6 +140,8 @@ class Worker(Lane):
         self._sockets = sockets
         self._pipe = pipe
         self._links: dict[int, _Link] = {}
+        self._turns: Turns[_Link] = Turns()
+        self._arrived = asyncio.Event()
         self._called_at = self._looked_at = time.monotonic()
         probed = partial(pipe.put, "probed")
         super().__init__(
@@ -152,14 +157,31 @@ class Worker(Lane):
         handoff.setblocking(False)
         asyncio.get_running_loop().add_reader(handoff, self._take_links, handoff)
         self._pipe.writer.transport.set_write_buffer_limits(MAX_BACKLOG_BYTES)
-        async for name, *arguments in self._pipe.calls():
-            self._called_at = time.monotonic()
-            try:
-                getattr(self, f"_on_{name}")(*arguments)
-            except Exception:
-                # A bug ends only its step, or one message that meets it could stop every member at once.
-                log.exception("a step of the ledger was stopped by a bug")
-            await self._pipe.writer.drain()
+        answering = asyncio.create_task(self._answer())
+        try:
+            async for name, *arguments in self._pipe.calls():
+                self._called_at = time.monotonic()
+                await self._step(getattr(self, f"_on_{name}"), *arguments)
+        finally:
+            answering.cancel()
+
+    async def _answer(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            while await self._arrived.wait():
+                until = time.monotonic() + SLICE_SECONDS
+                while self._turns and time.monotonic() < until:
+                    await self._step(self._hear, *self._turns.take())
+                if not self._turns:
+                    self._arrived.clear()
+                await asyncio.sleep(0)
+
+    async def _step(self, step: Callable[..., object], *arguments: object) -> None:
+        try:
+            step(*arguments)
+        except Exception:
+            # A bug ends only its step, or one message that meets it could stop every member at once.
+            log.exception("a step of the ledger was stopped by a bug")
+        await self._pipe.writer.drain()
 
     def send(self, relay: bytes, message: bytes) -> None:
         self._keep_step()
@@ -201,13 +223,21 @@ class Worker(Lane):
         self, number: int, peer: bytes | None, address: str, backlog: int, message: bytes
     ) -> None:
         link = self._links.setdefault(number, _Link(self._pipe, number, peer, address))
-        link.backlog, link.request = backlog, message
+        link.backlog = backlog
+        # Identities are free, so those that are not listed share their address's turns.
+        self._turns.add(peer if peer in self.ledger.roster.nodes else subscriber(address), link, message)
+        self._arrived.set()
+
+    def _hear(self, link: _Link, message: bytes) -> None:
+        link.request = message
         try:
             self.ledger.on_message(link, message)
         except PeerError:
             link.close()
         finally:
             link.request = b""
+            if link.number not in self._links:  # A command may hang up as soon as it has spoken.
+                self.ledger.link_down(link)
 
     def _on_link_down(self, number: int) -> None:
         if link := self._links.pop(number, None):

@@ -118,7 +118,7 @@ One condition now decides both. And a relay that was away is sent that snapshot 
 
 A power cut can fall between the block's write and the snapshot's. The same release then takes the snapshot as it starts, so start a relay once after a cut before you upgrade it.
 
-**Open for stores that 0.6.0 left.** They have such a block's changes, but not its writes, and only the old rules can give those. Starting from the block before would help only if another relay had a later snapshot, and then fetching the ledger anew does the same.
+**Stores that 0.6.0 left** were open until [0.8.0](bugs/a-large-block-of-0-6-stops-a-relay.md). We then thought as follows. They have such a block's changes, but not its writes, and only the old rules can give those. Starting from the block before would help only if another relay had a later snapshot, and then fetching the ledger anew does the same.
 
 
 These held:

@@ -456,6 +456,11 @@ class Draft:
         known = filter(None, map(self.record, new.union(self._index.fleets.get(operator, ()))))
         return sorted((node for node in known if node.operator == operator), key=lambda node: node.number)
 
+    def redo(self, writes: Writes) -> None:
+        for name, layer in self._layers.items():
+            layer.update(getattr(writes, name))
+        self.register(**writes.registers)
+
     def writes(self) -> Writes:
         before = asdict(self._registers_before)
         registers = {name: value for name, value in asdict(self.registers).items() if value != before[name]}

@@ -158,6 +158,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Attacking the closing rule](attacking-the-closing-rule.md) | A referee with its own average, and six breaks of the rule |
 | [Seats by attendance](seats-by-attendance.md) | Keep seats for the absent in proportion to attendance, so that guests held back reopen nothing |
 | [Voters guard a call](voters-guard-a-call.md) | A block names whom it withdraws, voters who hold the answer refuse it, and a slow block no longer halts the ledger |
+| [Thirty seconds without jurors](thirty-seconds-without-jurors.md) | Every block from 10 s after a loss has the doors' calls, however few they are and whenever they restart |
 | [When the ledger stalls](when-the-ledger-stalls.md) | Call a sample of jurors after a halt, lengthen views only for lateness, and fill a block by the clock |
 | [One person needs a second](one-person-needs-a-second.md) | Jurors who may all be one person condemn no one while others can vote, and what a jury that is short of voters may do |
 | [One rule for serving](one-rule-for-serving.md) | Count the voters of the host's own jury, and measure jurors against the peak of all members |

@@ -13,3 +13,4 @@ One flipped bit turns 11 into 3, 9, 10 or 15, and never into 1, the format witho
 | [Caught cheats](caught-cheats.md) | Nothing | `Node.checked`, `Account.checked_epochs` and `Registers.wary_of_young_until`. A host that 0.7.0 suspended returns unchecked once more |
 | [A dropped cheat's relay](bugs/dropped_cheat_is_told_every_later_secret.md) | Nothing | `Node.barred`, which each vote for `private` sets, so it covers earlier bans too |
 | [Deleting complaints](deleting-complaints.md) | An `Onion` always has a share, and `tolerates` goes up to 2 | Nothing |
+| [Lost jurors](thirty-seconds-without-jurors.md), and [a switch that waits](bugs/switch_halts_a_ledger_that_had_its_quorum.md) | New rules for which calls count. `Body.gone` may name a ready relay, which puts a switch off | Nothing. Stored blocks replay by their effects |

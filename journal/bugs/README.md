@@ -103,6 +103,13 @@ for another bug.
 
 - [A turn in several pieces was continued as another text](prefill_in_several_pieces_is_continued_as_another_text.md)
 - [The terminal chat cut a long paste while its output was piped](terminal_chat_with_its_output_piped_cuts_a_long_question.md)
+- [A short power cut hid lost jurors](short_power_cut_hides_lost_jurors.md)
+- [A host with one door hid lost jurors](host_with_one_door_hides_lost_jurors.md)
+- [A switch of release halted a ledger that had its quorum](switch_halts_a_ledger_that_had_its_quorum.md)
+- [A switch was noted before its block was on disk](a-switch-was-noted-before-it-was-durable.md)
+- [One address's flood of joins held up a verdict](flood_of_joins_holds_up_a_verdict.md)
+- [A store that 0.6.0 left after a large block did not open](a-large-block-of-0-6-stops-a-relay.md)
+- [A postdated recovery forked a running ledger](a-postdated-recovery-forked-a-ledger.md)
 - [Colluders who outlast a long decline kept cheats listed](colluders-outlast-a-long-decline.md)
 - [A dropped cheat's relay was told every later secret](dropped_cheat_is_told_every_later_secret.md)
 - [The terminal chat dropped a minus, or what was piped in](terminal_chat_drops_a_minus_or_what_is_piped_in.md)

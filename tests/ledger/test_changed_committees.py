@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import key_of
-from hearthnet.ledger.consensus import branches
+from hearthnet.ledger.consensus import branches, recovery
 from hearthnet.ledger.follow import disk, marks
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.ledger.state.transactions import AddFounder, Decree, Order, encode_transaction
@@ -91,14 +91,34 @@ def test_a_branch_counts_only_with_every_hand_over_that_leads_to_it():
         assert not branches.contradicts(ours, replace(rival, lineage=lineage))
 
 
-@pytest.mark.parametrize(("ahead", "forks"), [(590, False), (1200, True)])
-def test_a_postdated_recovery_hides_no_running_branch(ahead, forks):
-    """Caretakers wait for its date, unless that is further ahead than founders with right clocks sign."""
+def applied(rig, draft, relays):
+    for node in relays:
+        node.crash()
+        recovery.install(rig.genesis, node.machine.store, draft, now=node.machine.wall())
+        node.machine.store.replace(node.machine.store.items)
+        restart(node)
+
+
+@pytest.mark.parametrize("deliver", [show, applied])
+@pytest.mark.parametrize("ahead", [590, 1200, 10**7])
+def test_a_postdated_recovery_hides_no_running_branch(ahead, deliver):
     rig, survivors, others = parted()
-    show(rig, drafted(rig, others, time=int(1000 * (others[0].machine.wall() + ahead))), survivors)
+    deliver(rig, drafted(rig, others, time=int(1000 * (others[0].machine.wall() + ahead))), survivors)
     rig.run(30).world.heal()
-    assert all(node.ledger.forked_at() if forks else node.ledger.leased() for node in rig.run(60).relays)
-    assert all(bool(node.ledger.chain.archive.recovered) == forks for node in survivors)
+    assert all(leased(rig.run(60).relays))
+    assert not any(node.ledger.chain.archive.recovered for node in survivors)
+
+
+@pytest.mark.parametrize("deliver", [show, applied])
+def test_a_postdated_recovery_gives_way_to_one_with_the_right_date(deliver):
+    rig, survivors, gone = parted()
+    for node in gone:
+        node.crash()
+    applied(rig, drafted(rig.run(5), gone, time=int(1000 * (gone[0].machine.wall() + 86_400))), survivors)
+    assert "have it drafted again" in rig.run(30).relays[0].ledger.obstacle()
+    deliver(rig, right := drafted(rig, gone), survivors[:1])
+    assert all(leased(rig.run(30).relays[:2]))
+    assert all(node.ledger.chain.archive.recovered.recovery == right for node in survivors)
 
 
 def test_a_relay_that_has_leapt_takes_no_block_that_it_skipped_for_a_rival():

@@ -1,13 +1,17 @@
 """Upgrades by vote: when the ledger switches, and that whole simulated networks go on after it."""
 
 import math
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
 from hearthnet.ledger import readiness, seating
+from hearthnet.ledger.consensus.member import Member
 from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.tracker import Tracker
 from hearthnet.ledger.records import Parameters, Standing, quorum_of
 from hearthnet.ledger.refusals import refusal
@@ -129,8 +133,8 @@ def test_a_late_relay_is_listed_and_seated_again():
     assert key("r9").id in rig.roster.epoch.votes()
 
 
-def switched(network: Network, ready, of=all):
-    """Run until all relays, or any, have the switching block. Only these say that they are ready."""
+def vote(network: Network, ready):
+    """Only these say that they are ready. It returns the first relay's ledger."""
     ledger = next(iter(network.relays.values())).ledger
 
     def say(nodes, body):
@@ -140,6 +144,12 @@ def switched(network: Network, ready, of=all):
     say(network.applications, Decree(ledger.time, UpgradeTo(LATER)))
     assert network.world.run_until(lambda: ledger.roster.upgrade.voted, 30)
     say(ready, Prepared(ledger.time, LATER))
+    return ledger
+
+
+def switched(network: Network, ready, of=all):
+    """Run until all relays, or any, have the switching block."""
+    ledger = vote(network, ready)
     assert network.world.run_until(lambda: of(it.ledger.superseded for it in network.relays.values()), 90)
     return ledger.head
 
@@ -219,3 +229,71 @@ def test_a_seat_that_is_behind_its_word_carries_nothing_on(monkeypatch):
     monkeypatch.setattr(Replica, "continuity", lambda self: (head.height + 1, network.world.time))
     take_over(network, [relay], monkeypatch)
     assert network.relays[relay].ledger.voter.state.rejoining
+
+
+def late_in_an_epoch(seed=1, relays=7, late=1):
+    """All but the last relays are ready, and all have renewed. The epoch ends in 18 s."""
+    network = town(seed, relays=relays, epoch_seconds=40)
+    ids = list(network.relays)
+    ledger = vote(network, [*ids[:-late], *network.hosts])
+    assert network.world.run_until(lambda: ledger.time >= ledger.roster.epoch.start + 22_000, 40)
+    return network, ledger, ids
+
+
+@pytest.mark.parametrize(("fault", "relays", "late", "dead"), [("crash", 7, 1, 2), ("pause", 10, 2, 3)])
+def test_a_switch_waits_while_it_would_leave_no_quorum(fault, relays, late, dead):
+    network, ledger, ids = late_in_an_epoch(relays=relays, late=late)
+    world, epoch, gone = network.world, ledger.roster.epoch.number, ids[1 : 1 + dead]
+    for relay in gone:
+        getattr(network.machines[relay], fault)()
+    world.run(30)
+    assert ledger.roster.epoch.number > epoch and ledger.leased() and not ledger.superseded
+    assert all(map(ledger.roster.is_relay, ids))
+    for relay in gone:
+        network.restart(relay)
+    assert world.run_until(lambda: ledger.superseded, 90)
+
+
+def test_a_switch_goes_ahead_without_a_seat_that_it_can_spare():
+    network, ledger, ids = late_in_an_epoch()
+    network.machines[ids[1]].crash()
+    assert network.world.run_until(lambda: ledger.superseded, 25)
+
+
+@pytest.mark.parametrize("dead", [0, 2])
+def test_no_leader_can_bring_on_or_put_off_a_switch_against_what_the_seats_hear(dead, monkeypatch):
+    """The first to propose the epoch's last block leaves out the dead, or names one of the living."""
+    network, ledger, ids = late_in_an_epoch()
+    fresh_block, lies = Member._fresh_block, []
+
+    def lie(member):
+        honest = fresh_block(member)
+        if lies or honest.head.time < ledger.roster.epoch.start + 40_000:
+            return honest
+        body = replace(honest.body, gone=() if dead else (ids[1],))
+        lies.append(member._chain.build(honest.head.date, body).block)
+        return lies[0]
+
+    monkeypatch.setattr(Member, "_fresh_block", lie)
+    for relay in ids[1 : 1 + dead]:
+        network.machines[relay].crash()
+    network.world.run(28)
+    assert lies and ledger.leased() and ledger.superseded == (not dead)
+
+
+def test_no_node_learns_of_a_switch_that_a_power_cut_could_take_from_every_relay():
+    """It would note the release, and could then neither vote nor testify with those that had not."""
+    network, _, _ = late_in_an_epoch()
+    stores, told = [network.machines[relay].store for relay in network.relays], {}
+
+    def note(name, ledger, _):
+        if ledger.superseded:
+            key, own = disk.STEPS.key(ledger.height), [network.machines[name].store]
+            told.setdefault(name, any(key in it.synced for it in (own if name in network.relays else stores)))
+
+    for store in stores:
+        store.sync_seconds = 0.3
+    for name, node in (nodes := network.relays | network.hosts | network.gateways).items():
+        node.ledger.watch(partial(note, name, node.ledger))
+    assert network.world.run_until(lambda: network.gateway.ledger.hurry() or len(told) == len(nodes), 40)
+    assert all(told.values())

@@ -70,6 +70,8 @@ class Feed:
         self._waiting: dict[Link, Follow] = {}
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
+        self.unsynced = False
+        """Whether the newest block must be on disk before anyone gets it."""
         self._listening = Alarm(runtime, self.on_advance)
         self.listen_first()
 
@@ -113,6 +115,9 @@ class Feed:
             link.send(page)
 
     def _follow(self, link: Link, request: Follow) -> None:
+        if self.unsynced:
+            self._waiting[link] = request
+            return
         if self._withholds(request):
             if not request.whole:
                 self._send(link, MESSAGES.encode(Withheld()))

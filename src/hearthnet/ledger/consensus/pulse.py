@@ -172,6 +172,11 @@ class Pulse:
         quiet = self._runtime.now() - self._heard.get(relay, -inf)
         return relay == self._own or quiet < BEATS_VALID * self.interval(relay)
 
+    def works(self, relay: bytes) -> bool:
+        """Whether its last heartbeat still holds, and says that it can vote."""
+        beat = self._valid_beat(relay)
+        return relay == self._own or bool(beat and beat.able)
+
     def is_silent(self, relay: bytes) -> bool:
         """Whether a relay has said nothing for longer than we can have been cut off without noticing.
 
@@ -273,9 +278,11 @@ class Pulse:
 
     def _valid_beats(self) -> list[_Beat]:
         """One for each seat of the other relays."""
-        now, holders = self._runtime.now(), (seat.id for seat in self._chain.seats)
-        beats = (self._beats.get(relay) for relay in holders if relay not in self._lost)
-        return [beat for beat in beats if beat and beat.valid_until > now]
+        return [beat for seat in self._chain.seats if (beat := self._valid_beat(seat.id))]
+
+    def _valid_beat(self, relay: bytes) -> _Beat | None:
+        beat = self._beats.get(relay)
+        return beat if beat and relay not in self._lost and beat.valid_until > self._runtime.now() else None
 
     def _uptime(self) -> int:
         return int(self._runtime.now() * 1000)

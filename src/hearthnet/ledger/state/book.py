@@ -27,6 +27,7 @@ from hearthnet.ledger.state import (
     long_halts,
     membership,
     pools,
+    rerun,
     slots,
     stalls,
     switch,
@@ -90,7 +91,8 @@ class Plan:
     used: tuple[bytes, ...] = ()
     """The transactions that had an effect. A plan of these alone is the same plan."""
     gone: tuple[bytes, ...] = ()
-    """The hosts that it withdraws for not answering, and the relays that it expires."""
+    """The hosts that it withdraws for not answering, the relays that it expires, and any for which
+    it puts off a switch of release."""
 
 
 class Book:
@@ -195,7 +197,7 @@ class Book:
         turns = time >= draft.roster.epoch.start + draft.epoch_ms
         long_halts.review(draft, all_counted=turns and not (halted or draft.roster.closed))
         if turns:
-            switch.if_ready(draft)
+            silent += switch.if_ready(draft, set(gone))
             epochs.turn(draft)
         else:
             slots.deal(draft)
@@ -215,6 +217,15 @@ class Book:
         membership.excuse(draft)
         epochs.turn(draft, recovered=True)
         return self._finish(draft, (), tuple(gone), halted=True)
+
+    def refit(self, plan: Plan, changes: tuple[Change, ...], time: int) -> Plan:
+        """Today's plan of a stored block, with the changes that an earlier release made of it."""
+        draft = self._draft(time)
+        for change in changes:
+            draft.emit(change)
+        draft.redo(plan.writes)
+        rerun.fit(draft, self.roster)
+        return Plan(changes, draft.writes())
 
     def apply(self, plan: Plan) -> None:
         if (index := self._built) is None:

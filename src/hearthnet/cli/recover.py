@@ -26,7 +26,6 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.consensus.waivers import Waiver
-from hearthnet.ledger.consensus.witnesses import MAX_POSTDATING_SECONDS
 from hearthnet.ledger.follow.blocks import MAX_EMPTY_HOSTS, Head, Past, Recovery
 from hearthnet.ledger.follow.checkpoints import Tally
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
@@ -278,7 +277,7 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
         _check_listed(whole, _known_recoveries(args, folder, halt))
-        await _write(folder, partial(recovery.install, folder.genesis, store, whole))
+        await _write(folder, partial(recovery.install, folder.genesis, store, whole, now=time.time()))
     _show_witnesses(whole, halt)
     print("Start this relay again, and keep the hosts running. Its status says whom it still waits for.")
 
@@ -360,8 +359,7 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
         )
     genesis = visitor.folder.genesis
     own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time)
-    # Such a draft would outrank later ones.
-    postdated = draft.time > 1000 * (visitor.runtime.wall() + MAX_POSTDATING_SECONDS)
+    postdated = draft.is_postdated(visitor.runtime.wall())
     plain = replace(draft, signatures=(), forfeits=0, afresh=False, earlier=(), witnesses=0, empty_hosts=())
     if postdated or own != plain:
         raise SetupError("this recovery is for another network, or has been altered; have it drafted again")

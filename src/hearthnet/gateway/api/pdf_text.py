@@ -43,7 +43,8 @@ _PACKED = regex.compile(
 _SYNTAX = regex.compile(
     rb"""(?: [\0\s\[\]<>]+
     | stream\s .*? endstream
-    | (?<![^\r\n])%(?!%EO)[^\r\n]* | %[\0\t -~]*+(?![^\r\n])
+    | %PDF-[^\r\n]* (?:\s+%[^\r\n]*)* | (?<=[\r\n]) %[^\r\n]{0,8} (?=[\r\n])
+    | % (?:[\0\t -~]|(?&utf8))*+ (?: [\x80-\xff][\t -~]*+ ){0,3} (?![^\r\n])
     | (?P<string> \( (?:[^()\\]++|\\.|(?&string))*+ \) )
     | /(?:BaseFont|FontName|Name|Separation) \s* /[^\0-\ ()<>\[\]/%]*
     | / (?&word) (?: [\x80-\xff] (?&word) ){0,3}

@@ -1,3 +1,5 @@
+*Its first part is replaced: [forms without escapes are gone](what-the-model-meant.md).*
+
 # A call is whole, or it is no answer
 
 ## A closing tag inside an argument

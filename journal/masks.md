@@ -1,4 +1,4 @@
-*Its first design, which masked a pattern's characters, is replaced: patterns are only checked.*
+*Its first design, which masked a pattern's characters, is replaced: patterns are only checked. And [a value that has begun is no longer held to JSON](what-the-model-meant.md).*
 
 # Masks
 

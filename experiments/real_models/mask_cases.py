@@ -230,6 +230,30 @@ LAST = [
     case("none", "save_pin", "My PIN is 482913.", None, pin=matching(r"^\d{4}$")),
 ]  # fmt: skip
 
+# Written for journal/what-the-model-meant.md, before its design had been tried on any model.
+MEANT = [
+    case("plain", "get_weather", "What's the weather like in Porto?", {"city": "Porto"}, city=TEXT),
+    case("plain", "set_alarm", "Wake me at 06:05.", {"hour": 6, "minute": 5}, hour=WHOLE, minute=WHOLE),
+    case("plain", "add_person", "Add Ines Varga, 41, who lives in Pécs.", {"name": "Ines", "age": 41}, name=TEXT, age=WHOLE),
+    case("plain", "add_person", "Add Tom Hale, 29, a nurse from Leeds.", {"name": "Tom", "age": 29}, name=TEXT, age=WHOLE),
+    case("plain", "pay", "Pay the plumber $1,340.", {"amount": 1340}, to=TEXT, amount=NUMBER),
+    case("plain", "find_book", 'Find the book "The Salt Road" for me.', {"title": "Salt Road"}, title=TEXT),
+    case("plain", "write_file", "Write hello.py, which prints hi and then prints bye.", {"path": "hello.py", "text": "bye"}, path=TEXT, text=TEXT),
+    case("plain", "send_mail", "Send Ana a two-line note that lunch has moved to Friday.", {"to": "Ana", "body": "Friday"}, to=TEXT, body=TEXT),
+    case("plain", "open_file", r"Open C:\Work\plan.txt", {"path": r"C:\Work\plan.txt"}, path=TEXT),
+    case("plain", "run_shell", "Count the lines of data.csv with wc.", {"command": "wc"}, command=TEXT),
+    case("plain", "set_light", "Switch the hall light off.", {"room": "hall", "on": False}, room=TEXT, on=TRUTH),
+    case("plain", "rate_review", "Rate this review: The soup was cold and the waiter rude.", {"mood": "negative"}, mood=one_of("positive", "neutral", "negative")),
+    case("plain", "add_to_list", "Put eggs, rice and limes on the list.", {"items": ["eggs", "rice", "limes"]}, items=many(TEXT)),
+    case("plain", "sum_up", "Add up 12, 7.5 and 130.", {"numbers": [12, 7.5, 130]}, numbers=many(NUMBER)),
+    case("plain", "set_heat", "Set the freezer to -18 degrees.", {"degrees": -18}, degrees=NUMBER),
+    case("plain", "convert", "Convert 250 euros to yen.", {"amount": 250}, amount=NUMBER, source=TEXT, target=TEXT),
+    case("plain", "find_gate", "Take me to gate 04 of terminal 2.", {"terminal": 2, "gate": 4}, terminal=WHOLE, gate=WHOLE),
+    case("plain", "save_quote", 'Save this sentence: She said "not yet" and left.', {"text": "and left"}, text=TEXT),
+    case("format", "save_birthday", "My birthday is on 3 July 1991.", {"day": "1991-07-03"}, day=formed("date")),
+    case("format", "book_room", "Book the room for 12 March 2027 at 2:30 pm UTC.", {"start": "2027-03-12T14:30"}, start=formed("date-time")),
+]  # fmt: skip
+
 
 def half_closed(cases):
     closed = {"additionalProperties": False}
@@ -239,7 +263,7 @@ def half_closed(cases):
     ]
 
 
-WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST}
+WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST, "meant": MEANT}
 SETS = {name: half_closed(cases) for name, cases in WRITTEN.items()}
 
 

@@ -2,9 +2,9 @@
 
     python experiments/real_models/masks.py MODEL THREADS SET [KIND...] [--seed N] [--retry] [--quick]
 
-SET is a name in `mask_cases.py`. Each case is asked as a `response_format` and as a required
-call, with Ollama's sampling. It also runs on 0.6.0's source. An answer that its limit cuts counts as a
-misfit, since its client is told so. With `--retry`, a misfit is asked once more with a new seed.
+SET is a name in `mask_cases.py`. Each case is asked as a `response_format`, as a required call and as an
+optional one, with Ollama's sampling. It also runs on 0.7.0's source. An answer that its limit cuts counts as
+a misfit, since its client is told so. With `--retry`, a misfit is asked once more with a new seed.
 """
 
 import argparse
@@ -14,6 +14,8 @@ from contextlib import closing
 
 from mask_cases import SETS
 
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.fitting import Fit, fit
 from hearthnet.models.request import Message, Request, Tool, ToolCall
@@ -21,13 +23,14 @@ from hearthnet.models.settings import EngineSettings
 from hearthnet.models.tool_calls import ToolCallParser
 
 SAMPLING = {"temperature": 0.8, "top_k": 40, "top_p": 0.9, "max_tokens": 160, "thinking": False}
+FORMS = "json", "call", "auto"
 RETRY_SEED = 1_000_000
 
 
 def request_for(model, case, form, seed):
     schema = json.dumps(case.schema, ensure_ascii=False, separators=(",", ":"))
     tool = Tool(case.name, f"{case.name.replace('_', ' ').capitalize()}.", schema)
-    call = {"tools": (tool,), "must_call": True, "one_call": True}
+    call = {"tools": (tool,), "must_call": form == "call", "one_call": True}
     fields = {"schema": schema} if form == "json" else call
     return Request(model.name, (Message("user", case.text),), seed, **SAMPLING, **fields)
 
@@ -48,7 +51,7 @@ def has(value, wanted):
 
 
 def outcome(case, form, text):
-    if form == "call":
+    if form != "json":
         calls = [each for each in ToolCallParser().feed(text) if isinstance(each, ToolCall)]
         text = calls[0].arguments if calls else ""
     try:
@@ -60,6 +63,13 @@ def outcome(case, form, text):
     return "right" if case.wanted and has(value, case.wanted) else "wrong"
 
 
+def shown(model, request, answer):
+    """What a gateway makes of it."""
+    renderer = renderer_for(model, request)
+    text = renderer.feed(answer.tokens) + renderer.flush()
+    return "" if misfit(request, text, answer.finish) else text
+
+
 def answers(model, threads, requests):
     from hearthnet.models.llama.driver import Driver
     from hearthnet.models.llama.engine import Llama
@@ -68,8 +78,9 @@ def answers(model, threads, requests):
     driver, settings = Driver(), EngineSettings(threads=threads, cache_tokens=1)
     with closing(Llama(driver, model, find_weights(model), settings)) as engine:
         for start in range(0, len(requests), 16):
-            for answer in driver.answer(engine, requests[start : start + 16]):
-                yield b"".join(token.text for token in answer.tokens).decode(errors="replace")
+            batch = requests[start : start + 16]
+            for request, answer in zip(batch, driver.answer(engine, batch), strict=True):
+                yield shown(model, request, answer)
 
 
 def main():
@@ -84,7 +95,7 @@ def main():
     given = parser.parse_args()
     model, tally = BUILT_IN[given.model], Counter()
     cases = [each for each in enumerate(SETS[given.set]) if not given.kinds or each[1].kind in given.kinds]
-    asked = [(form, *each) for form in ("json", "call") for each in cases[: 1 if given.quick else None]]
+    asked = [(form, *each) for form in FORMS for each in cases[: 1 if given.quick else None]]
     for seed in (given.seed, given.seed + RETRY_SEED)[: 1 + given.retry]:
         requests, misfits = (
             [request_for(model, case, form, seed + number) for form, number, case in asked],

@@ -26,7 +26,6 @@ for another bug.
 ## Partly fixed
 
 - [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
-- [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -101,6 +100,21 @@ for another bug.
 
 ## Fixed
 
+- [A quoted `<tool_call>` forced a call](quoted_call_tag_forces_a_tool_call.md)
+- [A spent thinking budget made the answer a made-up turn](thinking_budget_makes_the_answer_a_made_up_turn.md)
+- [A quoted `</think>` turned the rest of a thought into the answer](quoted_think_tag_turns_the_thought_into_the_answer.md)
+- [A number with a leading zero became 0](number_with_a_leading_zero_becomes_0.md)
+- [A number with a comma was cut to its first digits](number_with_a_comma_is_cut_to_its_first_digits.md)
+- [A backslash in a string was forced into an escape](backslash_in_a_json_string_becomes_another_text.md)
+- [A time with PM or a zone's name was forced to UTC](time_with_pm_or_a_named_zone_is_forced_to_utc.md)
+- [One null keyword turned off the checks beside it](one_null_keyword_turns_off_a_tools_checks.md)
+- [A text argument swallowed the next one](text_argument_swallows_the_next_one.md)
+- [A call in its template's own spelling was changed or refused](call_in_its_templates_own_spelling_is_changed_or_refused.md)
+- [A tool's schema could write control tokens](tools_schema_writes_control_tokens.md)
+- [`/system_override` dropped a request's tools](system_override_drops_the_tools.md)
+- [A stop that named a control token was ignored](stop_that_names_a_control_token_is_ignored.md)
+- [Granite's `</response>` was shown if it wrote on](response_tag_is_shown_if_text_follows.md)
+- [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [A turn in several pieces was continued as another text](prefill_in_several_pieces_is_continued_as_another_text.md)
 - [The terminal chat cut a long paste while its output was piped](terminal_chat_with_its_output_piped_cuts_a_long_question.md)
 - [A short power cut hid lost jurors](short_power_cut_hides_lost_jurors.md)

@@ -1,6 +1,8 @@
 # A text that quotes more of a call is read as more of the call
 
-Status: partly fixed
+Status: fixed
+
+Forms without escapes are [no longer offered or read](../what-the-model-meant.md), which `test_a_call_in_a_form_without_escapes_is_never_read` shows. The rest of this page tells of 0.7.0.
 
 **How it shows.** In Qwen3-Coder's form, a file's text holds `</parameter>` and then `<parameter=mode>`. The file is cut there, and the
 call gains a `mode`. If the text goes on with the end of a call and the start of another, two calls complete. 0.6.0 cut such a text too.
@@ -19,5 +21,3 @@ call gains a `mode`. If the text goes on with the end of a call and the start of
 | Write every text as JSON | These models were trained on bare text. None was at hand to measure the harm |
 
 **Remedy.** An argument whose schema has any further keyword, such as `minLength: 0`, is written as JSON, which has escapes.
-
-**Tests.** `test_a_request_that_quotes_the_end_of_an_argument_gets_only_the_form_with_escapes`. For what is left, `test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call` is expected to fail.

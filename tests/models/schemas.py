@@ -114,9 +114,17 @@ def all_fit(texts: list[str], schema: str) -> bool:
 
 
 def breaks_off(text: str) -> bool:
-    """Whether a number such as `22E`, which is no JSON, stands outside its thought and its strings."""
-    bare = re.sub(r'"(?:[^"\\]|\\.)*"', "", re.sub(r"(?s)\A\s*<think>.*?</think>", "", text))
-    return bool(re.search(r"\d(?:\.(?!\d)|[eE](?![+-]?\d))", bare))
+    """Whether what follows its thought is no JSON, as where a model has written on after a value."""
+    said = re.sub(r"(?s)\A\s*<think>.*?</think>\s*", "", text)
+    bodies = re.sub(r"</tool_call>\s*<tool_call>", ",", said).removeprefix("<tool_call>")
+    try:
+        values = json.loads(f"[{bodies.rpartition('</tool_call>')[0] if said.startswith('<') else said}]")
+        json.dumps(values, ensure_ascii=False).encode()
+    except ValueError:
+        return True
+    return said.count("<tool_call>") > said.count("</tool_call>") or len(values) != max(
+        1, said.count("<tool_call>")
+    )
 
 
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:

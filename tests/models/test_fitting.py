@@ -222,3 +222,22 @@ def test_both_libraries_give_a_pattern_one_meaning():
 
 def test_a_pattern_may_spell_a_character_as_two_surrogates():
     assert fit("💡", {"pattern": r"^\ud83d\udca1$"}, lambda steps: None) is Fit.YES
+
+
+def test_a_malformed_keyword_switches_off_no_other():
+    keywords = (
+        "type enum allOf anyOf oneOf not $ref format pattern multipleOf minimum maximum exclusiveMinimum"
+    )
+    keywords += " minLength required properties patternProperties propertyNames items prefixItems minItems"
+    lot, tally = Random(2), Counter()
+    for _ in range(1500):
+        schema = lot.choice([{}, draw_schema(lot)]) | lot.choice([{}] * 3 + EXTRA)
+        schema |= {"$defs": {"base": draw_object(lot, 1)}}
+        absent = [keyword for keyword in keywords.split() if keyword not in schema]
+        spoilt = dict.fromkeys(lot.sample(absent, 3)) | schema
+        if "type" not in schema:
+            spoilt["type"] = "INTEGER"
+        for value in (draw_value(lot) for _ in range(4)):
+            tally[fits := valid(value, schema)] += 1
+            assert (fit(value, spoilt, lambda steps: None) is not Fit.NO) == fits, (value, spoilt)
+    assert min(tally.values()) > 500

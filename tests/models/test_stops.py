@@ -8,14 +8,15 @@ from msgspec.structs import replace
 from hearthnet.models.call_forms import Translator, renderer_for
 from hearthnet.models.ending import Ending
 from hearthnet.models.engine import Finish, Token
+from hearthnet.models.quotes import unveiled
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
 from hearthnet.models.text import Thoughts
 from tests.models.support import TIDE, ask, text_of
-from tests.models.test_call_forms import OBJECTS, PAIRS, REQUEST, calls_in, model_with
+from tests.models.test_call_forms import OBJECTS, REQUEST, TAGGED, calls_in, model_with
 
 CALL = '<tool_call>{"name":"tide","arguments":{"town":"</tool_call> STOP"}}</tool_call>'
-OWN_CALLS = '<tool_call>note<k>text=" STOP</k></tool_call><tool_call>note<k>text=STOP</k></tool_call>'
+OWN_CALLS = '<tool_call>note={"text":" STOP"}</tool_call><tool_call>note={"text":"STOP"}</tool_call>'
 
 
 def tokens_of(pieces):
@@ -47,8 +48,8 @@ def ended(model, request, tokens, size):
         (None, {"tools": (TIDE,)}, "</tool_call>", CALL, ""),
         (None, {}, "STOP", CALL.partition("STOP")[0], "STOP"),
         (None, {"messages": (Message("assistant", "Raw"),)}, "STOP", "<think>", "STOP</think>"),
-        (PAIRS, {"tools": REQUEST.tools}, "STOP", OWN_CALLS, ""),
-        (PAIRS, {"tools": REQUEST.tools}, "STOP", f"{CALL} ", "STOP"),
+        (TAGGED, {"tools": REQUEST.tools}, "STOP", OWN_CALLS, ""),
+        (TAGGED, {"tools": REQUEST.tools}, "STOP", f"{CALL} ", "STOP"),
         (OBJECTS, {"tools": REQUEST.tools}, "STOP", '[CALL]note[ARGS]{"text":"> STOP"}', ""),
     ],
 )
@@ -65,13 +66,13 @@ PIECES = ["<think>", "</think>", "<tool_call>", "</tool_call>", "[CALL]", *'<>{"
 @given(
     st.lists(st.sampled_from(PIECES), max_size=14),
     st.lists(st.text('<>t"\n ab', min_size=1, max_size=2), min_size=1, max_size=2),
-    st.sampled_from([STANDIN, model_with(PAIRS), model_with(OBJECTS)]),
+    st.sampled_from([STANDIN, model_with(TAGGED), model_with(OBJECTS)]),
 )
 def test_hosts_jurors_and_gateways_agree_however_the_tokens_are_grouped(pieces, stops, model):
     request, tokens = replace(REQUEST, stop=tuple(stops)), tokens_of(pieces)
     shown, count = ended(model, request, tokens, 1)
     assert (shown, count) == ended(model, request, tokens, 3) == ended(model, request, tokens, 99)
-    assert "".join(pieces).startswith(shown)
+    assert "".join(pieces).startswith(unveiled(shown))
 
 
 @pytest.mark.parametrize("fields", [{"schema": TIDE.parameters}, {"tools": (TIDE,)}])
@@ -88,7 +89,7 @@ def test_a_thought_may_follow_blanks(gap):
 
 
 @pytest.mark.parametrize(
-    ("form", "call"), [(PAIRS, "<tool_call>rm</tool_call>"), (OBJECTS, "[CALL]rm[ARGS]{}")]
+    ("form", "call"), [(TAGGED, "<tool_call>rm={}</tool_call>"), (OBJECTS, "[CALL]rm[ARGS]{}")]
 )
 def test_an_opening_in_a_thought_begins_no_call(form, call):
     thought, translator = f"<think>Not {form.opening} yet.</think>\n", Translator(form, REQUEST)

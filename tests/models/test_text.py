@@ -1,11 +1,13 @@
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.ending import ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
+from hearthnet.models.quotes import DOUBT, VEIL, WHOLE, unveiled
 from hearthnet.models.request import ToolCall
 from hearthnet.models.standin import STANDIN
 from hearthnet.models.standin.tokenizer import END, tokenize
@@ -86,6 +88,11 @@ def rendered(model, text, size, **fields):
         (" <response>Oslo</response>\n", "Oslo"),
         ("<response><response>1</response></response>", "<response>1</response>"),
         ("<response>End with </response> there.</resp", "End with </response> there."),
+        ("<response>no</response>\n\nHere is why.", "no\n\nHere is why."),
+        (
+            "<response><response>\n1\n</response>\nis XML</response>\nSo.",
+            "<response>\n1\n</response>\nis XML\nSo.",
+        ),
         ("Use <response></response>", "Use <response></response>"),
         ("<result>", "<result>"),
         ("<", "<"),
@@ -106,14 +113,28 @@ def test_response_tags_are_text_unless_the_template_asked_for_them():
     [
         ("\n[THINK]Stop. 41?[/THINK]\n\n42. Stop. More", "Stop. 41?", "42. "),
         ("[THINK][/THINK]42", "", "42"),
-        ("[THINK]</think>41 [THINK][/THINK]42", "</ think>41 [THINK]", "42"),
+        ("[THINK]</think>41 [THINK][/THINK]42", "</think>41 [THINK]", "42"),
         ("[THINK]Cut </thi", "Cut </thi", ""),
         ("[THIN] or [THINK]a[/THINK]", "", "[THIN] or [THINK]a[/THINK]"),
         ("[THI", "", "[THI"),
     ],
 )
 def test_a_thought_in_a_models_own_marks_comes_apart_however_its_tokens_are_grouped(written, thought, said):
+    model = replace(STANDIN, features=(Marks("[THINK]", "[/THINK]").feature,))
     for pieces in list(written), *([written[:n], written[n:]] for n in range(len(written))):
-        renderer, thoughts = Renderer(ask(stop=("Stop",)), marks=Marks("[THINK]", "[/THINK]")), Thoughts()
+        renderer, thoughts = Renderer(ask(stop=("Stop",)), model), Thoughts()
         text = "".join(renderer.feed([Token(0, piece.encode())]) for piece in pieces) + renderer.flush()
-        assert tuple(map("".join, zip(thoughts.feed(text), thoughts.flush(), strict=True))) == (thought, said)
+        parts = zip(thoughts.feed(text), thoughts.flush(), strict=True)
+        assert tuple(unveiled("".join(each)) for each in parts) == (thought, said)
+
+
+def test_a_host_cannot_write_the_signs_that_are_taken_out_of_an_answer():
+    """Or one could part the characters of a link, which would be joined after the hold-back."""
+    assert unveiled(rendered("standin", f"!{VEIL}[a]{DOUBT}({WHOLE}", 1)) == "!\ufffd[a]\ufffd(\ufffd"
+
+
+@pytest.mark.parametrize("size", [1, 200])
+@pytest.mark.parametrize("stop", ["</think>", "k> is", "tag"])
+def test_a_stop_string_is_found_in_and_after_a_quoted_mark(stop, size):
+    text = "The </think> is a tag."
+    assert unveiled(rendered("smollm3-3b", text, size, stop=(stop,))) == text.partition(stop)[0]

@@ -10,6 +10,7 @@ from hearthnet.ledger.records import Model
 from hearthnet.models import standin
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish
+from hearthnet.models.quotes import unveiled
 from hearthnet.models.request import RequestError
 from hearthnet.models.text import Renderer
 from hearthnet.models.tool_calls import ToolCallParser
@@ -52,7 +53,7 @@ def _reply(chosen: str | None, body: bytes) -> dict[str, Any]:
     renderer, answer = Renderer(request), standin.reference(model, request)
     text = renderer.feed(answer.tokens) + renderer.flush()
     if not request.tools:
-        return {"content": text}
+        return {"content": unveiled(text)}
     parser = ToolCallParser(bool(request.schema))
     parts = [*parser.feed(text), parser.flush(cut=answer.finish is Finish.LENGTH)]
     content = "".join(part for part in parts if isinstance(part, str))

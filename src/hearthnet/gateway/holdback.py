@@ -182,7 +182,7 @@ class CallHoldback(Holdback):
     """For a client that has said that it loads nothing. Only a tool call is a trigger."""
 
     def _plain_until(self, window: str, start: int) -> int:
-        found = window.find(OPEN, start)
+        found = window.find(OPEN[:-1], start)  # Even a quoted one, which a client's own parser might run.
         self.holding = found >= 0
         return found if self.holding else max(start, partial_match(window, OPEN))
 

@@ -64,10 +64,13 @@ class Logprobs:
         if self._origin is None and not (self._said.strip() or (last and self._said)):
             return []
         if self._origin is None:
-            self._origin = text_start(self._model, self._request, self._written, self._said)
+            self._origin = text_start(self._model, self._request, self._tokens, self._said)
         origin, at = self._origin, self._origin + self._found
         pairs = zip(self._said, self._written[at : at + len(self._said)], strict=False)
         agreed = sum(takewhile(bool, starmap(eq, pairs)))
+        # Mending, or a tag that was taken out, makes the text differ a little. With no call, all is text.
+        if last and agreed < len(self._said) and (self._request.schema or not self._request.tools):
+            agreed = len(self._written) - at
         self._said, self._found = self._said[agreed:], self._found + agreed
         first = bisect_right(self._ends, origin) + len(self.taken)
         cut = last and not self._said

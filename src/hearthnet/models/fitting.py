@@ -5,6 +5,7 @@ A model's mask allows far more than its schema does, so this check is what a use
 
 import json
 import operator
+import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from decimal import Decimal
@@ -16,6 +17,7 @@ from hearthnet.models.formats import FORMATS, has_format
 from hearthnet.models.numbers import LongNumber, read_number
 from hearthnet.models.patterns import Patterns
 from hearthnet.models.schemas import (
+    KINDS,
     MALFORMED,
     Node,
     References,
@@ -32,6 +34,7 @@ from hearthnet.models.schemas import (
 _MAX_DEPTH = 150
 # A few characters of exponent could otherwise ask for an integer of any size.
 _MAX_POWER = 1000
+_SURROGATE = re.compile(r"\\u[dD][89a-fA-F]")
 
 _LIMITS: dict[str, dict[str, Callable[[Any, Any], bool]]] = {
     "object": {"minProperties": operator.ge, "maxProperties": operator.le},
@@ -58,6 +61,21 @@ _FORMS: dict[str, dict[str, type | tuple[type, ...]]] = {
     "array": {"items": (*_SCHEMA, list), "prefixItems": list},
     "number": {"multipleOf": _NUMBER},
 }
+_COMBINING = "$ref", "allOf", "anyOf", "oneOf", "not"
+_OTHERS = {
+    "object": (*_FORMS["object"], "properties", "patternProperties", "unevaluatedProperties"),
+    "array": ("uniqueItems", "items", "prefixItems"),
+    "string": ("format", "pattern"),
+    "number": ("multipleOf",),
+}
+# All the keywords that bear on a value of each type, the cheap ones first.
+_KEYWORDS = {
+    kind: (
+        *("type", "const", "enum", *_LIMITS.get(kind, ()), *_UNCHECKED[""], *_UNCHECKED.get(kind, ())),
+        *(*_COMBINING, *_OTHERS.get(kind, ())),
+    )
+    for kind in KINDS.values()
+}
 
 
 class Fit(IntEnum):
@@ -72,7 +90,10 @@ class Fit(IntEnum):
 def read_value(text: str) -> Any:
     """Raises ValueError unless it is JSON that all readers agree on, so also if a key is repeated."""
     try:
-        return json.loads(text, object_pairs_hook=_object, parse_float=_number, parse_constant=_refuse)
+        value = json.loads(text, object_pairs_hook=_object, parse_float=_number, parse_constant=_refuse)
+        if _SURROGATE.search(text):
+            json.dumps(value, ensure_ascii=False).encode()  # One without its other half is no text.
+        return value
     except (RecursionError, ArithmeticError) as error:
         raise ValueError from error
 
@@ -168,88 +189,110 @@ class Checker:
         if depth >= _MAX_DEPTH:
             raise Unsupported("it is nested too deeply")
         if (pair := (id(value), id(schema))) not in self._known:
-            try:
-                self._known[pair] = _all(self._checks(value, schema, depth + 1))
-            except MALFORMED:
-                self._known[pair] = Fit.PERHAPS
+            self._known[pair] = _all(self._checks(value, schema, depth + 1))
         return self._known[pair]
 
-    def _checks(self, value: Any, schema: Node, depth: int) -> Iterator[Fit | bool]:
-        if value is None and is_nullable(schema):
-            self._has_nullables = True
-            return
-        self._look(len(schema.get("type", ())) // 8)
-        kind, kinds = kind_of(value), kinds_named(schema)
-        yield kind in kinds or (kind == "number" and "integer" in kinds and _is_whole(value))
-        if "const" in schema:
-            yield self._key(value) == self._key(schema["const"])
-        if "enum" in schema:
-            if id(schema) not in self._listed:
-                self._listed[id(schema)] = set(map(self._key, schema["enum"]))
-            yield self._key(value) in self._listed[id(schema)]
-        for keyword, holds in _LIMITS.get(kind, {}).items():
-            bound = schema.get(keyword, False)
-            if bound is True:  # In draft 4 this makes the plain bound exclusive.
-                bound = schema[keyword.removeprefix("exclusive").lower()]
-            if bound is not False:
-                yield holds(value if kind == "number" else len(value), bound)
-        if any(keyword in schema for keyword in (*_UNCHECKED[""], *_UNCHECKED.get(kind, ()))):
+    def _checks(self, value: Any, schema: Any, depth: int) -> Iterator[Fit]:
+        """One for each keyword, so that a malformed one switches off no other."""
+        if not isinstance(schema, dict):
             yield Fit.PERHAPS
-        yield from self._combinations(value, schema, depth)
-        if kind == "number" and "multipleOf" in schema:
-            yield self._exact(value) % self._exact(schema["multipleOf"]) == 0
-        if kind == "string":
-            yield from self._text(value, schema)
-        if kind == "object":
-            yield from self._members(value, schema, depth)
-        if kind == "array":
-            yield from self._items(value, schema, depth)
+        elif value is None and is_nullable(schema):
+            self._has_nullables = True
+        else:
+            for keyword in filter(schema.__contains__, _KEYWORDS[kind_of(value)]):
+                try:
+                    yield _all(self._keyword(keyword, value, schema, depth))
+                except MALFORMED:
+                    yield Fit.PERHAPS
 
-    def _combinations(self, value: Any, schema: Node, depth: int) -> Iterator[Fit | bool]:
-        def each(keyword: str) -> Iterator[Fit]:
-            return (self._fit(value, option, depth) for option in schema.get(keyword, ()))
+    def _keyword(self, keyword: str, value: Any, schema: Node, depth: int) -> Iterator[Fit | bool]:
+        """Raises one of `MALFORMED` if the keyword is."""
+        kind, given = kind_of(value), schema[keyword]
+        if not isinstance(schema[keyword], _FORMS[""].get(keyword, object)) or keyword in _UNCHECKED[""]:
+            yield Fit.PERHAPS
+        elif keyword == "type":
+            self._look(len(given) // 8)
+            kinds = kinds_named(schema)
+            yield kind in kinds or (kind == "number" and "integer" in kinds and _is_whole(value))
+        elif keyword == "const":
+            yield self._key(value) == self._key(given)
+        elif keyword == "enum":
+            if id(schema) not in self._listed:
+                self._listed[id(schema)] = set(map(self._key, given))
+            yield self._key(value) in self._listed[id(schema)]
+        elif keyword in _COMBINING:
+            yield from self._combination(keyword, value, schema, depth)
+        elif holds := _LIMITS.get(kind, {}).get(keyword):
+            if given is True:  # In draft 4 this makes the plain bound exclusive.
+                given = schema[keyword.removeprefix("exclusive").lower()]
+            yield given is False or holds(value if kind == "number" else len(value), given)
+        elif keyword in _UNCHECKED.get(kind, ()):
+            yield Fit.PERHAPS
+        elif keyword == "multipleOf":
+            yield self._exact(value) % self._exact(given) == 0
+        elif keyword == "pattern":
+            yield self._patterns.match(given, value)
+        elif keyword == "format" and given in FORMATS:
+            self._look(4 + len(value) // 8)
+            yield has_format(value, given)
+        elif kind == "object":
+            yield from self._members(keyword, value, schema, depth)
+        elif kind == "array":
+            yield from self._items(keyword, value, schema, depth)
 
-        if "$ref" in schema:
+    def _combination(self, keyword: str, value: Any, schema: Node, depth: int) -> Iterator[Fit | bool]:
+        def each() -> Iterator[Fit]:
+            return (self._fit(value, option, depth) for option in schema[keyword])
+
+        if keyword == "$ref":
             yield self._fit(value, self._references.target(schema), depth)
-        yield from each("allOf")
-        if "anyOf" in schema:
-            yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
-        if "oneOf" in schema:
-            found = list(filter(None, each("oneOf")))
+        elif keyword == "allOf":
+            yield from each()
+        elif keyword == "anyOf":
+            yield Fit.YES if Fit.YES in each() else max(each(), default=Fit.NO)
+        elif keyword == "oneOf":
+            found = list(filter(None, each()))
             if len(found) > 1 and not (value is None and self._has_nullables):
                 yield Fit.NO if found.count(Fit.YES) > 1 and not self._overlaps else Fit.PERHAPS
             yield max(found, default=Fit.NO)
-        if "not" in schema:
+        else:
             inner = self._fit(value, schema["not"], depth)
             yield {Fit.NO: Fit.YES, Fit.YES: Fit.NO}.get(inner, inner)
 
-    def _members(self, value: Node, schema: Node, depth: int) -> Iterator[Fit | bool]:
-        named, patterns = schema.get("properties", {}), schema.get("patternProperties", {})
-        if "unevaluatedProperties" in schema:
-            yield all(name in named for name in value) or Fit.PERHAPS
+    def _members(self, keyword: str, value: Node, schema: Node, depth: int) -> Iterator[Fit | bool]:
+        given, named = schema[keyword], schema.get("properties") or {}
+        if keyword == "required":
+            self._look(len(required := required_of(schema)))
+            yield all(name in value for name in required if isinstance(name, str))
+            yield all(isinstance(name, str) for name in required) or Fit.PERHAPS
+            return
+        self._look(len(value) // 8)
         for name, member in value.items():
-            if "propertyNames" in schema:
-                yield self._fit(name, schema["propertyNames"], depth)
-            owners = [named[name]] if name in named else []
-            owners += [each for pattern, each in patterns.items() if self._patterns.match(pattern, name)]
-            for owner in owners or [schema.get("additionalProperties", True)]:
-                yield self._fit(member, owner, depth)
-        self._look(len(required := required_of(schema)))
-        yield all(name in value for name in required)
+            if keyword == "propertyNames":
+                yield self._fit(name, given, depth)
+            elif keyword == "properties" and name in given.keys():  # noqa: SIM118 - It may be no object.
+                yield self._fit(member, given[name], depth)
+            elif keyword == "patternProperties":
+                owners = (each for pattern, each in given.items() if self._patterns.match(pattern, name))
+                yield from (self._fit(member, owner, depth) for owner in owners)
+            elif keyword == "unevaluatedProperties":
+                yield name in named or Fit.PERHAPS
+            elif keyword == "additionalProperties" and name not in named:
+                patterns = schema.get("patternProperties") or ()
+                yield any(self._patterns.match(each, name) for each in patterns) or self._fit(
+                    member, given, depth
+                )
 
-    def _items(self, value: list[Any], schema: Node, depth: int) -> Iterator[Fit | bool]:
-        if schema.get("uniqueItems"):
-            yield len(set(map(self._key, value))) == len(value)
-        first, others = items_of(schema)
-        for place, item in enumerate(value):
-            yield self._fit(item, first[place] if place < len(first) else others, depth)
-
-    def _text(self, value: str, schema: Node) -> Iterator[Fit | bool]:
-        if schema.get("format") in FORMATS:
-            self._look(4 + len(value) // 8)
-            yield has_format(value, schema["format"])
-        if "pattern" in schema:
-            yield self._patterns.match(schema["pattern"], value)
+    def _items(self, keyword: str, value: list[Any], schema: Node, depth: int) -> Iterator[Fit | bool]:
+        if keyword == "uniqueItems":
+            yield not schema[keyword] or len(set(map(self._key, value))) == len(value)
+        elif keyword == "items" or "items" not in schema:
+            first, others = items_of(schema)
+            if not isinstance(first, list):
+                first = []
+                yield Fit.PERHAPS
+            for place, item in enumerate(value):
+                yield self._fit(item, first[place] if place < len(first) else others, depth)
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""

@@ -3,6 +3,7 @@
 Invariants:
 - Only prose is searched for stop strings. So none cuts a thought, a call or required JSON, or their tags.
 - A thought comes out between <think> and </think>, whatever marks its model has.
+- A mark that is only quoted comes out veiled, as `quotes` says. Required JSON comes out mended.
 - The text, and whether a stop string has ended it, don't depend on how the tokens are grouped.
 """
 
@@ -14,9 +15,11 @@ from typing import NamedTuple
 from hearthnet.ledger.records import Model
 from hearthnet.models import features
 from hearthnet.models.engine import Token
+from hearthnet.models.mending import Mender
 from hearthnet.models.outline import BYTES_PER_TOKEN
+from hearthnet.models.quotes import SIGN, WHOLE, Quotes, unveiled
 from hearthnet.models.request import Request, texts
-from hearthnet.models.tool_calls import CLOSE, COMMON, OPEN, ToolCallParser, partial_match
+from hearthnet.models.tool_calls import CLOSE, COMMON, MAX_GAP, OPEN, ToolCallParser, partial_match
 
 THINK, END_THINK = "<think>", "</think>"
 RESPONSE, END_RESPONSE = "<response>", "</response>"
@@ -26,9 +29,12 @@ BEFORE_THOUGHT = r"[ \t\r\n]{0,8}"
 WRAPS = "response_tags"
 # Granite 3.3 does. Its descriptions from before 0.6 can't change, and are known by their vocabulary.
 _GRANITE = "vocabulary:629572a2f4bcffe6ea2a474027ae0579c18f98cdecd65b45502aef20917dd785"
+# So is SmolLM3, whose descriptions from before 0.8 lack its tokens for marks.
+_SMOLLM3 = "vocabulary:a332f8098d7c0f7dd42a26d1f9c17aeb62e6146c4e96c2048e7dc92d80c46610"
 
 _BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
-_LAST_TAG = re.compile(rf"{END_RESPONSE}{BEFORE_THOUGHT}\Z")
+# A closing tag that ends its line or, so far, the text.
+_RESPONSE_TAG = re.compile(rf"{RESPONSE}|{END_RESPONSE}(?:(?P<last>{BEFORE_THOUGHT}\Z)|(?=(?P<line>\r?\n))|)")
 _INDENT = re.compile(r"[ \t\r]{0,8}")
 _BLANK_LINES = re.compile(rf"(?:{_INDENT.pattern}\n)*")
 
@@ -52,6 +58,13 @@ def marks_of(model: Model) -> Marks:
     return marks if marks and all(marks) else COMMON_MARKS
 
 
+def mark_tokens(model: Model) -> tuple[str, ...]:
+    """The tokens of its vocabulary that begin a mark of a thought or a call, as far as its record says."""
+    if _SMOLLM3 in model.features:
+        return THINK, END_THINK, OPEN
+    return features.recorded(model, "tokens", tuple[str, ...]) or ()
+
+
 def thinks(model: Model) -> bool:
     return bool(features.recorded(model, "thoughts", Marks)) or wraps_answers(model)
 
@@ -63,38 +76,63 @@ def wraps_answers(model: Model) -> bool:
 class Renderer:
     """Turns an answer's tokens into text: whole characters only, and nothing from a stop string on."""
 
-    def __init__(
-        self, request: Request, own_opening: str = "", wraps: bool = False, marks: Marks = COMMON_MARKS
-    ) -> None:
-        """`own_opening` begins a call in the model's own form, if the answer may use one.
-
-        `wraps` says that the model puts its answer between response tags when it is told to think.
-        """
+    def __init__(self, request: Request, model: Model | None = None, own_opening: str = "") -> None:
+        """`own_opening` begins a call in the model's own form, if the answer may have one."""
+        marks, wraps = (marks_of(model), wraps_answers(model)) if model else (COMMON_MARKS, False)
         self.stops = () if request.structured else request.stop
         """The stop strings that can end this answer."""
         self.stop = ""
         """The one that has, if any."""
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._own_marks = _OwnMarks(marks) if marks != COMMON_MARKS and request.may_think else None
+        # An own opening that begins as the common one is quoted or meant with it.
+        openings = [OPEN, *[own_opening] * (own_opening[: len(OPEN)] not in ("", OPEN))]
+        self._quotes = Quotes(
+            request,
+            mark_tokens(model) if model else (),
+            marks if request.may_think else (),
+            openings if request.tools or request.must_not_call else (),
+            [each for each in COMMON_MARKS if each not in marks] if self._own_marks else (),
+            bool(request.thinking or (model and features.recorded(model, "thoughts", Marks))),
+        )
         self._thoughts = Thoughts(request.may_think)
         self._wrapper = _Wrapper() if wraps and request.thinking and request.may_think else None
+        self._mender = Mender() if request.schema else None
         self._calls = _Calls(own_opening) if request.tools else None
         self._withheld = ""
 
+    @property
+    def in_character(self) -> bool:
+        """Whether the last token ended inside one."""
+        return bool(self._decoder.getstate()[0])
+
     def feed(self, tokens: Iterable[Token]) -> str:
         """The text that is now certain to be part of the answer."""
-        return self._render(b"".join([token.text for token in tokens]), last=False)
+        return self._render(self.veiled(tokens), last=False)
 
     def flush(self) -> str:
         """The rest, once the answer has ended."""
-        return self._render(b"", last=True)
+        return self._render(self.veiled((), last=True), last=True)
 
-    def _render(self, data: bytes, last: bool) -> str:
-        text = self._decoder.decode(data, last)
+    def veiled(self, tokens: Iterable[Token], last: bool = False) -> str:
+        """The first step of rendering: all that the model wrote, with its quoted marks veiled."""
+        pieces, tags, decode = [token.text for token in tokens], self._quotes.tags, self._decode
+        if tags.isdisjoint(pieces):
+            return self._quotes.feed(decode(b"".join(pieces), last), last)
+        text = "".join(decode(each) + WHOLE * (each in tags) for each in pieces)
+        return self._quotes.feed(text + decode(b"", last), last)
+
+    def _decode(self, data: bytes, last: bool = False) -> str:
+        return SIGN.sub("\ufffd", self._decoder.decode(data, last))
+
+    def _render(self, text: str, last: bool) -> str:
         if self._own_marks:
             text = self._own_marks.translate(text, last)
         if self._wrapper:
             text = self._wrapper.strip(text, last)
+        if self._mender:
+            thought, text = self._thoughts.split(text, last)
+            return thought + self._mender.feed(text, last)
         if not self.stops:
             return text
         pieces = []
@@ -115,11 +153,14 @@ class Renderer:
         yield from self._calls.split(text, last) if self._calls else [(text, True)]
 
     def _until_stop(self, text: str) -> str:
-        if found := [(place, stop) for stop in self.stops if (place := text.find(stop)) >= 0]:
-            place, self.stop = min(found)
-            return text[:place]
-        certain = min(partial_match(text, stop) for stop in self.stops)
-        self._withheld = text[certain:]
+        said = unveiled(text)
+        if found := [(place, stop) for stop in self.stops if (place := said.find(stop)) >= 0]:
+            certain, self.stop = min(found)
+        else:
+            certain = min(partial_match(said, stop) for stop in self.stops)
+        for sign in SIGN.finditer(text):
+            certain += sign.start() <= certain
+        self._withheld = "" if found else text[certain:]
         return text[:certain]
 
 
@@ -128,7 +169,6 @@ class _OwnMarks:
 
     def __init__(self, marks: Marks) -> None:
         self._thoughts = Thoughts(marks=marks)
-        self._undecided = ""
 
     def translate(self, text: str, last: bool) -> str:
         """The text that is now certain."""
@@ -136,37 +176,44 @@ class _OwnMarks:
         had_begun, was_open = thoughts.begun, thoughts.open
         thought, text = thoughts.feed(text)
         more_thought, more_text = thoughts.flush() if last else ("", "")
-        thought = self._undecided + thought + more_thought
-        certain = partial_match(thought, END_THINK) if thoughts.open and not last else len(thought)
-        self._undecided = thought[certain:]
-        # To this model the common tag is only text, so it must not end the thought.
-        thought = thought[:certain].replace(END_THINK, "</ think>")
         opens = thoughts.begun and not had_begun
         closes = (opens or was_open) and not thoughts.open
-        return THINK * opens + thought + END_THINK * closes + text + more_text
+        return THINK * opens + thought + more_thought + END_THINK * closes + text + more_text
 
 
 class _Wrapper:
-    """Takes out the response tag that opens an answer after any thought, and then the one that ends it."""
+    """Takes out the response tag that opens an answer after any thought, and then the one that closes it."""
 
     def __init__(self) -> None:
         self._thoughts = Thoughts()
-        self._opened: bool | None = None
+        self._open: int | None = None
+        """How many tags are open. Any but the first are the answer's own, as in XML."""
         self._undecided = ""
 
     def strip(self, text: str, last: bool) -> str:
         """The text that is now certain. A tag that the answer's limit has cut short is left out too."""
         thought, text = self._thoughts.split(text, last)
         text, self._undecided = self._undecided + text, ""
-        if self._opened is None:
+        if self._open is None:
             begun = _BEFORE_THOUGHT.sub("", text, count=1)
             if RESPONSE.startswith(begun) and not (last and begun == "<"):
                 self._undecided = text
                 return thought
-            self._opened = begun.startswith(RESPONSE)
-            text = begun.removeprefix(RESPONSE) if self._opened else text
-        if self._opened:
-            certain = tag.start() if (tag := _LAST_TAG.search(text)) else partial_match(text, END_RESPONSE)
+            self._open = int(begun.startswith(RESPONSE))
+            text = begun.removeprefix(RESPONSE) if self._open else text
+        for tag in _RESPONSE_TAG.finditer(text):
+            if not self._open:
+                break
+            if tag["last"] is not None:
+                self._undecided = text[tag.start() :]
+                return thought + text[: tag.start()]
+            if self._open == 1 and tag["line"]:
+                self._open, text = 0, text[: tag.start()] + text[tag.end() :]
+            else:
+                self._open = max(1, self._open + (1 if tag[0] == RESPONSE else -1))
+        if self._open:
+            certain = partial_match(text, END_RESPONSE)
+            certain = certain if last else min(certain, partial_match(text, RESPONSE))
             text, self._undecided = text[:certain], text[certain:]
         return thought + text
 
@@ -202,7 +249,7 @@ class _Calls:
             yield piece, False
 
     def _read(self, piece: str) -> None:
-        self._head = (self._head + piece)[: len(OPEN) + 2]
+        self._head = (self._head + piece)[: len(OPEN) + MAX_GAP + 1]
         self._parser.feed(piece)
         if not self._parser.in_call and (not self._own or COMMON.match(self._head)):
             self._head = ""
@@ -258,14 +305,15 @@ class Thoughts:
         return (rest, "") if self.open else ("", rest)
 
 
-def text_start(model: Model, request: Request, written: str, text: str) -> int:
+def text_start(model: Model, request: Request, tokens: Iterable[Token], text: str) -> int:
     """Where an answer's text begins in all that its model wrote. `text` is a start of it that isn't blank."""
-    rest = Thoughts(request.may_think, marks_of(model)).split(written, last=True)[1]
+    written = Renderer(request, model).veiled(tokens, last=True)
+    rest = unveiled(Thoughts(request.may_think, marks_of(model)).split(written, last=True)[1])
     if wraps_answers(model) and request.thinking and request.may_think:
         bare = _BEFORE_THOUGHT.sub("", rest, count=1)
         rest = bare.removeprefix(RESPONSE) if bare.startswith(RESPONSE) else rest
     dropped = len(rest) - len(rest.lstrip()) - len(text) + len(text.lstrip()) if text.strip() else 0
-    return len(written) - len(rest) + max(0, dropped)
+    return len(unveiled(written)) - len(rest) + max(0, dropped)
 
 
 def estimate_tokens(request: Request) -> int:

@@ -5,14 +5,17 @@ from typing import Any, AnyStr
 
 import msgspec
 
+from hearthnet.models.mending import mended
 from hearthnet.models.numbers import LongNumber, read_number
+from hearthnet.models.quotes import DOUBT, unveiled
 from hearthnet.models.request import ToolCall
 
 OPEN = "<tool_call>"
 CLOSE = "</tool_call>"
 
-# How a call in this form begins. A model's own form may have the same opening.
-COMMON = re.compile(OPEN + r"\n?\{")
+# How a call in this form begins, with at most so many blanks. A model's own form may have the same opening.
+MAX_GAP = 8
+COMMON = re.compile(rf"{OPEN}[ \t\r\n]{{0,{MAX_GAP}}}\{{")
 
 _ESCAPE = re.compile(r"\\.")
 
@@ -52,11 +55,11 @@ class RequiredJson:
 
 
 class ToolCallParser:
-    """Splits an answer into text and calls as it arrives. What is no well-formed call stays text."""
+    """Splits an answer into unveiled text and calls as it arrives. What is no well-formed call stays text."""
 
     def __init__(self, json_required: bool = False) -> None:
         self.calls: list[tuple[ToolCall, str]] = []
-        """Each so far, with its body as it was written. Only that shows a repeated key."""
+        """Each so far, with its body in the order written. Only that shows a repeated key."""
         self.garbled = False
         """Whether a call has ended that could not be read."""
         self._json = RequiredJson(json_required, OPEN)
@@ -75,7 +78,7 @@ class ToolCallParser:
         text = self._undecided + text
         if self._json.has_begun(text):
             self._undecided = ""
-            return [text] if text else []
+            return [text] if (text := unveiled(text)) else []
         start = 0
         while True:
             mark = OPEN if self._body is None else CLOSE
@@ -83,8 +86,8 @@ class ToolCallParser:
             end = found if found >= 0 else max(start, partial_match(text, mark))
             if self._body is not None:
                 self._body.append(text[start:end])
-            elif end > start:
-                parts.append(text[start:end])
+            elif said := unveiled(text[start:end]):
+                parts.append(said)
             if found < 0:
                 self._undecided = text[end:]
                 return parts
@@ -95,18 +98,20 @@ class ToolCallParser:
             elif self._in_string(self._body):
                 self._body.append(CLOSE)
             else:
-                parts.append(part := _parse(body := "".join(self._body)))
-                if isinstance(part, ToolCall):
-                    self.calls.append((part, body))
+                written = "".join(self._body)
+                if not written.startswith(DOUBT) and (call := _parse(body := mended(unveiled(written)))):
+                    self.calls.append((call, body))
+                    parts.append(call)
                 else:
                     self.garbled = True
+                    parts.append(OPEN + unveiled(written) + CLOSE)
                 self._body = None
 
     def flush(self, cut: bool = False) -> str:
         """What is left when the answer ends, as text. If the answer was `cut`, half a call is left out."""
         rest = self._undecided if self._body is None else "".join([OPEN, *self._body, self._undecided])
         self._undecided, self._body = "", None
-        return "" if cut and rest != "<" else rest
+        return "" if cut and rest != "<" else unveiled(rest)
 
     def _in_string(self, body: list[str]) -> bool:
         self._quotes += _ESCAPE.sub("", "".join(body[self._counted :])).count('"')
@@ -114,12 +119,12 @@ class ToolCallParser:
         return self._quotes % 2 == 1
 
 
-def _parse(text: str) -> str | ToolCall:
+def _parse(text: str) -> ToolCall | None:
     try:
         body = msgspec.json.Decoder(_Body, float_hook=_number).decode(text)
         return ToolCall(body.name, msgspec.json.encode(body.arguments).decode())
     except (msgspec.DecodeError, RecursionError):
-        return OPEN + text + CLOSE
+        return None
 
 
 def _number(text: str) -> float | msgspec.Raw:

@@ -67,8 +67,7 @@ def test_a_calls_arguments_come_in_any_order_in_every_form(any_form):  # noqa: F
 
     def allows(keys):
         call = any_form.call.replace('{"town": "Oslo"}', written((key, "Oslo") for key in keys))
-        pair = '<s>town="Oslo"<|channel>'
-        return any_form.allows(request, call.replace(pair, "".join(pair.replace("town", k) for k in keys)))
+        return any_form.allows(request, call)
 
     assert all(map(allows, permutations(fields))) and allows(["town"])
     assert not allows(["hour", "day"]) and not allows(["day", "town", "day"])

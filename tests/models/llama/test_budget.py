@@ -6,11 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.models.engine import Grade, Token
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.engine import Finish, Grade, Token
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.settings import EngineSettings
+from hearthnet.models.text import Renderer
 from tests.models.llama import tiny
 from tests.models.support import ask
 
@@ -36,7 +38,11 @@ def test_a_thought_is_closed_at_its_budget_and_a_host_that_thinks_on_is_failed(d
 )
 def test_only_an_open_thought_is_closed_even_if_its_tag_has_several_tokens(weights, text, forced):
     vocabulary = Vocabulary(weights)
-    budget, logits, written = ThoughtBudget(vocabulary, 2), np.zeros(len(vocabulary.pieces), np.float32), b""
+    budget, logits, written = (
+        ThoughtBudget(vocabulary, Renderer(ask()), 2),
+        np.zeros(len(vocabulary.pieces), np.float32),
+        b"",
+    )
     for id in vocabulary.encode(text):
         budget.advance(Token(id, vocabulary.pieces[id]))
     while (allowed := budget.restrict(logits)) is not logits:
@@ -44,3 +50,37 @@ def test_only_an_open_thought_is_closed_even_if_its_tag_has_several_tokens(weigh
         budget.advance(Token(id, vocabulary.pieces[id]))
         written += vocabulary.pieces[id]
     assert written.decode() == forced
+
+
+def forced_after(vocabulary, model, ids):
+    budget = ThoughtBudget(vocabulary, Renderer(ask(), model), 2)
+    logits, written = np.zeros(len(vocabulary.pieces), np.float32), b""
+    for id in ids:
+        budget.advance(Token(id, vocabulary.pieces[id]))
+    while (allowed := budget.restrict(logits)) is not logits:
+        budget.advance(token := Token(id := int(allowed.argmax()), vocabulary.pieces[id]))
+        written += token.text
+    return written
+
+
+@pytest.mark.parametrize(
+    ("spelt", "thought", "forced"),
+    [
+        (r"{{ '\n</think>' if thinking }}", "So", b"\n</think>"),
+        ("{% if thinking %}<think>\n</think>{% endif %}", "So", b"\n</think>"),
+        (r"{{ '\n</think>' if thinking }}", "So.\n", b"</think>"),
+        ("{{ '<think></think>' if thinking }}", "So", b"</think>"),
+        ("{{ '<think></think>' if thinking }}", "It has </think> in it", b"</think>"),
+    ],
+)
+def test_a_thought_is_closed_as_its_template_closes_one(tmp_path, spelt, thought, forced):
+    model, path = tiny.make(tmp_path, template=tiny.TURNS + spelt)
+    vocabulary = Vocabulary(path)
+    ids = [*vocabulary.encode("<think>"), *vocabulary.tokenize(thought.encode())]
+    assert forced_after(vocabulary, model, ids) == forced
+
+
+def test_a_spent_budget_that_leaves_no_answer_fails():
+    request, text = ask(thinking=True, thinking_budget=2), "<think>So\n</think>\n"
+    assert misfit(request, text, Finish.STOP).code == "invalid_answer"
+    assert not misfit(request, text, Finish.LENGTH) and not misfit(request, text + "Yes.", Finish.STOP)

@@ -123,7 +123,7 @@ def test_no_true_fingerprint_is_taken_for_an_impossible_one(scale):
 
 def test_a_control_token_among_the_given_ones_is_the_requesters_doing(driver, llama):
     [answer] = driver.answer(llama, [STORY])
-    control = Token(llama.vocabulary.bos, b"", bytes(16))
+    control = Token(llama.vocabulary.encode("<issue_start>")[0], b"", bytes(16))
     steered = replace(answer, tokens=(control, *answer.tokens[1:]), start=1, marked=True)
     assert hear(driver, llama, STORY, tipped(steered)).grade(llama.model.tolerances) is Grade.SLIP
 

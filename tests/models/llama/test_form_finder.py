@@ -12,11 +12,11 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammars
 from hearthnet.models.llama.prompts import Prompter, Thought
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.request import Tool
+from hearthnet.models.request import Tool, ToolCall
 from hearthnet.models.settings import EngineSettings
 from hearthnet.models.tool_calls import ToolCallParser, is_filler
 from tests.models.llama import tiny
-from tests.models.schemas import breaks_off, valid
+from tests.models.schemas import valid
 from tests.models.support import ask, text_of
 
 
@@ -45,9 +45,8 @@ SCHEMA = {
 TIDE = Tool("tide", "", json.dumps(SCHEMA), strict=True)
 
 
-@pytest.mark.parametrize("call", [OBJECTS, PAIRS])
-def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_jurors(driver, tmp_path, call):
-    model, path = tiny.make(tmp_path, template=template(call), endless=False)
+def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_jurors(driver, tmp_path):
+    model, path = tiny.make(tmp_path, template=template(OBJECTS), endless=False)
     requests = [ask(seed=seed, tools=(TIDE,), must_call=True, temperature=2) for seed in range(16)]
     with closing(Llama(driver, model, path, EngineSettings(threads=1))) as llama:
         answers = driver.answer(llama, requests)
@@ -59,21 +58,13 @@ def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_juro
         translator, parser = Translator(form_of(model), requests[0]), ToolCallParser()
         first, *rest = *parser.feed(shown := translator.feed(text) + translator.flush()), parser.flush()
         calls = [first, *(each for each in rest if not (isinstance(each, str) and is_filler(each)))]
-        fits = not breaks_off(text) and all(valid(json.loads(each.arguments), SCHEMA) for each in calls)
+        fits = all(isinstance(each, ToolCall) and valid(json.loads(each.arguments), SCHEMA) for each in calls)
         assert fits == (not misfit(requests[0], shown, Finish.STOP)), text
 
 
-@pytest.mark.parametrize(
-    ("call", "right", "wrong"),
-    [
-        (OBJECTS, '<s>note<s>{"text": "a"}', "<s>note<s>{}"),
-        (PAIRS, '<tool_call>note<s>text=a\n"b<|channel></tool_call>', "<tool_call>note</tool_call>"),
-    ],
-)
-def test_a_call_after_free_text_must_fit_even_beside_a_tool_that_cannot_be_enforced(
-    tmp_path, call, right, wrong
-):
-    model, path = tiny.make(tmp_path, template=template(call))
+def test_a_call_after_free_text_must_fit_even_beside_a_tool_that_cannot_be_enforced(tmp_path):
+    model, path = tiny.make(tmp_path, template=template(OBJECTS))
+    right, wrong = '<s>note<s>{"text": "a"}', "<s>note<s>{}"
     vocabulary = Vocabulary(path, form_of(model))
     note = Tool("note", "", '{"properties": {"text": {"type": "string"}}, "required": ["text"]}')
     request = ask(tools=(note, Tool("odd", "", '{"properties": {"a": {"uniqueItems": true}}}')))
@@ -84,14 +75,14 @@ def test_a_call_after_free_text_must_fit_even_beside_a_tool_that_cannot_be_enfor
 
     with closing(Grammars(vocabulary)) as grammars:
         assert allows("No <b> call.") and allows(f"Wait. {right}") and allows(f"Wait. {right}{right}")
-        assert not allows(f"Wait. {wrong}") and not allows(f"Wait. {right.replace('note', 'rm')}")
-        assert not allows('<tool_call>{"name": "rm"}</tool_call>')
-    translator = Translator(form_of(model), request)
-    assert misfit(request, translator.feed(f"{right} More.") + translator.flush(), Finish.STOP)
+        assert not allows(f"Wait. {wrong}")
+    for text in f"{right} More.", right.replace("note", "rm"), '<tool_call>{"name": "rm"}</tool_call>':
+        translator = Translator(form_of(model), request)
+        assert misfit(request, translator.feed(text) + translator.flush(), Finish.STOP)
 
 
 def test_tools_are_laid_out_by_the_template_only_if_the_ledger_has_its_form(tmp_path):
-    model, path = tiny.make(tmp_path, template=template(PAIRS))
+    model, path = tiny.make(tmp_path, template=template(OBJECTS))
 
     def explained(form, tool):
         vocabulary = Vocabulary(path, form)
@@ -99,7 +90,7 @@ def test_tools_are_laid_out_by_the_template_only_if_the_ledger_has_its_form(tmp_
         return b"You may call" in b"".join(vocabulary.pieces[id] for id in ids).replace("▁".encode(), b" ")
 
     assert not explained(form_of(model), TIDE)
-    assert explained(None, TIDE) and explained(form_of(model), Tool("any", "", '{"anyOf": [{}]}'))
+    assert explained(None, TIDE) and explained(form_of(model), Tool("two words", "", ""))
 
 
 @pytest.mark.parametrize(
@@ -107,11 +98,17 @@ def test_tools_are_laid_out_by_the_template_only_if_the_ledger_has_its_form(tmp_
     [
         '{"name": "{{ c.name }}", "parameters": {{ c.arguments | tojson }}}',
         "<s>{{ c.name }}:{{ loop.index }}<s>{{ c.arguments | tojson }}",
-        PAIRS.replace("value | tojson", "value"),
-        PAIRS.replace("{{ value if", "{{ value | e if"),
         "<tool_call>{{ c | tojson }}</tool_call>",
     ],
-    ids=["no markup", "ids", "Python's values", "escapes", "the common form"],
+    ids=["no markup", "ids", "the common form"],
 )
 def test_a_form_that_gateways_could_misread_or_need_not_be_told_is_not_recorded(tmp_path, call):
     assert form_of(tiny.make(tmp_path, template=template(call))[0]) is None
+
+
+@pytest.mark.parametrize(
+    "call", [PAIRS, PAIRS.replace("value | tojson", "value"), PAIRS.replace("{{ value if", "{{ value | e if")]
+)
+def test_a_form_that_writes_each_argument_apart_is_recorded_and_never_offered(tmp_path, call):
+    form = form_of(tiny.make(tmp_path, template=template(call))[0])
+    assert form.opening == "<tool_call>" and not form.fits(ask(tools=(TIDE,)))

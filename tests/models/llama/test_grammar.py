@@ -17,7 +17,7 @@ from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.sampler import is_allowed, masked
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
-from hearthnet.models.text import Marks
+from hearthnet.models.text import Marks, Renderer, mark_tokens
 from tests.models.llama import tiny
 from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
 from tests.models.support import TIDE, ask, text_of
@@ -28,7 +28,7 @@ COMMON_CALL = '<tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_
 CALLS = {
     "common": (tiny.TURNS, COMMON_CALL),
     "objects": (template(OBJECTS), '<s>tide<s>{"town": "Oslo"}'),
-    "pairs": (template(PAIRS), '<tool_call>tide<s>town="Oslo"<|channel></tool_call>'),
+    "pairs": (template(PAIRS), COMMON_CALL),
 }
 
 
@@ -64,7 +64,9 @@ class Follower:
 def any_form(request, tmp_path_factory):
     text, call = CALLS[request.param]
     model, path = tiny.make(tmp_path_factory.mktemp("tiny"), template=text)
-    with closing(Follower(Vocabulary(path, form_of(model)), call)) as follower:
+    with closing(
+        Follower(Vocabulary(path, form_of(model), mark_tokens=mark_tokens(model)), call)
+    ) as follower:
         yield follower
 
 
@@ -80,11 +82,11 @@ def test_an_opening_in_a_thought_forces_no_call_and_the_thought_must_close(any_f
     begun = f"<think>No <tool_call> or {call.partition('tide')[0]} here."
     assert any_form.allows(request, f"{begun}</think>Good morning!", thought)
     assert any_form.allows(request, f"{begun}</think>\n\nWait. {call}", thought)
-    assert not any_form.allows(request, f"{begun}</think>{call.replace('tide', 'rm')}", thought)
+    assert not any_form.allows(request, f"{begun}</think>{call.replace('town', 'city')}", thought)
     assert not any_form.allows(request, f"<think>{call}", thought)
     for text in "<thin ice", f"Wait. {call}", f"\n{begun}</think>{call}":
         assert any_form.allows(request, text, thought) == (thought is not Thought.ALWAYS)
-    assert not any_form.allows(request, f"So {begun}</think>", thought)
+    assert not any_form.allows(request, f"So <think>{call.replace('town', 'city')}</think>", thought)
 
 
 def test_a_thought_before_required_json_may_follow_a_new_line(any_form):
@@ -92,7 +94,7 @@ def test_a_thought_before_required_json_may_follow_a_new_line(any_form):
 
 
 def test_a_budget_closes_a_thought_that_has_begun_a_call(any_form):
-    vocabulary, budget = any_form.vocabulary, ThoughtBudget(any_form.vocabulary, 2)
+    vocabulary, budget = any_form.vocabulary, ThoughtBudget(any_form.vocabulary, Renderer(ask()), 2)
     ids = vocabulary.encode(f"<think>{any_form.call.partition('tide')[0]}ti")
     for id in ids:
         budget.advance(Token(id, vocabulary.pieces[id]))
@@ -113,12 +115,12 @@ def test_an_answer_ends_with_the_one_call_that_was_asked_for(any_form, must_call
 def test_a_tool_that_lists_no_arguments_is_offered_only_in_a_form_that_can_pass_any(any_form, schema):
     request = ask(tools=(Tool("tide", "", schema),))
     assert any_form.allows(request, COMMON_CALL)
-    assert not any_form.allows(request, "<tool_call>tide</tool_call>")
+    assert not any_form.completes(request, "<tool_call>tide</tool_call>")
 
 
 def test_a_tool_without_parameters_takes_no_arguments_and_keeps_the_own_form(any_form):
     request, form = ask(tools=(Tool("tide", "", ""),)), any_form.vocabulary.call_form
-    assert not any_form.allows(request, COMMON_CALL) and (not form or form.fits(request))
+    assert not any_form.allows(request, COMMON_CALL) and (not form or form.pairs or form.fits(request))
 
 
 @pytest.mark.parametrize(
@@ -170,7 +172,7 @@ def test_bounds_that_a_float_cannot_hold_are_kept(smol):
 def test_with_thinking_off_a_call_after_the_tag_must_fit(any_form):
     request = ask(tools=(TIDE,), thinking=False)
     assert any_form.allows(request, f"<think> is a tag. {any_form.call}")
-    assert not any_form.allows(request, f"<think>{any_form.call.replace('tide', 'rm')}</think>")
+    assert not any_form.allows(request, f"<think>{any_form.call.replace('town', 'city')}</think>")
 
 
 def test_a_long_constant_is_kept_to_its_last_digit(smol):
@@ -337,7 +339,7 @@ def test_a_required_call_may_be_followed_by_more_and_by_nothing_else(smol, field
     for rest in "", COMMON_CALL, f"\n{COMMON_CALL}" * 2, "\n\n", "\n<tool_":
         assert smol.allows(request, COMMON_CALL + rest)
     for rest in "Done.", "\n\n\n", "<tool_call>", "\n<tool_response>":
-        assert not smol.allows(request, COMMON_CALL + rest)
+        assert not smol.completes(request, COMMON_CALL + rest)
 
 
 def test_a_model_that_would_go_on_to_prose_is_not_made_to_call_again(driver, llama):
@@ -361,18 +363,10 @@ def test_a_thought_in_the_models_own_marks_is_free_and_required_json_follows_it(
 
 
 @pytest.mark.parametrize("must_call", [False, True])
-def test_no_mask_closes_a_text_argument_and_the_gateway_decides_what_follows_it(tmp_path, must_call):
+def test_a_model_whose_form_has_no_escapes_is_kept_to_the_common_one(tmp_path, must_call):
     model, path = tiny.make(tmp_path, template=template(PAIRS))
-    schema = {
-        "properties": {"text": {"type": "string"}, "mode": {"type": "integer"}},
-        "required": ["text", "mode"],
-    }
-    request = ask(tools=(Tool("write", "", json.dumps(schema)),), must_call=must_call)
-    text, mode = "<s>text=a<|channel>b<|channel></tool_call>c<|channel>", "<s>mode=7<|channel>"
+    request = ask(tools=(TIDE,), must_call=must_call)
     with closing(Follower(Vocabulary(path, form_of(model)))) as follower:
-        assert follower.completes(request, f"<tool_call>write{text}{mode}</tool_call>")
-        assert follower.completes(request, f"<tool_call>write{mode}{text}</tool_call>" * 2)
-        for wrong in text, text + mode.replace("7", '"7"'), text + mode * 2:
-            assert follower.allows(request, call := f"<tool_call>write{wrong}</tool_call>")
-            assert not follower.completes(request, call)
-        assert not follower.allows(request, f"<tool_call>write{mode}</tool_call>")
+        assert follower.completes(request, COMMON_CALL)
+        for own in "tide<s>town=Oslo<|channel>", "\n<function=tide>":
+            assert not follower.allows(request, f"<tool_call>{own}</tool_call>")

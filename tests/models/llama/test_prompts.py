@@ -158,13 +158,14 @@ def test_a_keyword_that_cannot_be_enforced_refuses_only_a_strict_tool(reader, va
         model.allows(ask(tools=(TIDE, replace(note, strict=True))), "")
 
 
-def test_an_optional_call_must_fit_once_it_has_begun(reader):
+def test_an_optional_call_must_fit_once_it_has_named_a_tool(reader):
     model, request = reader(), ask(tools=(TIDE,))
     assert model.allows(request, "No call <b> here.")
     assert model.allows(
         request, 'Wait. <tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_call>'
     )
-    assert not model.allows(request, '<tool_call>{"name": "rm", "arguments": {}}</tool_call>')
+    assert model.allows(request, '<tool_call>{"name": "rm", "arguments": {}}</tool_call>')
+    assert not model.allows(request, '<tool_call>{"name": "tide", "arguments": {}}</tool_call>')
 
 
 def test_how_deep_a_schema_may_be_does_not_depend_on_the_callers_stack(reader):

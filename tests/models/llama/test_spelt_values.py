@@ -2,13 +2,16 @@
 
 import json
 import operator
+import re
 from collections import Counter
 from decimal import Decimal
 from random import Random
 
+import numpy as np
 import pytest
 
 from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.llama.sampler import masked
 from hearthnet.models.request import Tool
 from tests.models.llama.test_grammar import smol  # noqa: F401
 from tests.models.support import ask, text_of
@@ -100,10 +103,20 @@ def test_a_time_needs_its_zone(smol, kind, day, strict):  # noqa: F811
         assert smol.completes(request, call) is fits
 
 
+@pytest.mark.parametrize("written", ["10:30 PM", "10:30pm", "14:30:00 PST"])
+@pytest.mark.parametrize(("kind", "day"), [("time", ""), ("date-time", "2024-05-01T")])
+def test_a_time_with_words_is_not_forced_into_its_layout(smol, kind, day, written):  # noqa: F811
+    request = ask(schema=json.dumps({"type": "string", "format": kind}))
+    words = re.match("[0-9:]+ ?.", written)[0]
+    grammar = smol.after(request, smol.vocabulary.encode(f'"{day}{words}'))
+    assert set(np.flatnonzero(masked(smol.logits, grammar.mask()) == 0)) == set(smol.vocabulary.end_tokens)
+
+
 def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, llama):
     request = ask("Repeat this number: 12,500", schema='{"type": "integer"}', temperature=0, max_tokens=20)
     [answer] = driver.answer(llama, [request])
-    assert b"".join(token.text for token in answer.tokens) == b"12500"
+    text = b"".join(token.text for token in answer.tokens).decode()
+    assert text.startswith("12,5") and misfit(request, text, answer.finish).code == "invalid_answer"
 
 
 def test_a_duration_may_have_a_sign_or_a_fraction_and_skip_a_unit(smol):  # noqa: F811

@@ -12,12 +12,12 @@ from hearthnet.models.request import RequestError
 from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.settings import EngineSettings
 from tests.models.llama import tiny
-from tests.models.llama.test_form_finder import PAIRS, template
+from tests.models.llama.test_form_finder import OBJECTS, template
 from tests.models.schemas import draw_request, judge
 from tests.models.support import Puller
 
 
-@pytest.mark.parametrize("text", [tiny.TURNS, template(PAIRS)], ids=["common form", "own form"])
+@pytest.mark.parametrize("text", [tiny.TURNS, template(OBJECTS)], ids=["common form", "own form"])
 def test_every_finished_answer_fits_its_schema(driver, tmp_path, text):
     """The weights are random, so answers go wherever the grammar lets them. A second host finishes each."""
     model, path = tiny.make(tmp_path, template=text + "<think>\n", endless=False)

@@ -13,13 +13,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.models.call_forms import CallForm, Pairs, Translator
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, RequestError, Tool, ToolCall
 from hearthnet.models.text import COMMON_MARKS
-from hearthnet.models.tool_calls import ToolCallParser
 from tests.models.llama import tiny
 from tests.models.support import ask
 
@@ -173,42 +171,44 @@ def test_a_model_is_not_told_to_think_in_the_middle_of_its_message(tmp_path):
     assert b"Use <think>." not in b"".join(vocabulary.pieces[id] for id in ids)
 
 
-@pytest.mark.parametrize("path", [path for path in REAL if path.stem == "Qwen3-Coder"])
-def test_a_file_with_the_closing_tag_is_written_whole_and_swallows_no_other_argument(plain, path):
-    form = vocabulary_of(plain, path.read_text()).call_form
-    schema = '{"properties": {"text": {"type": "string"}, "mode": {"type": "string"}}}'
-    text = "<parameter>\n7\n</parameter>\n</function>\n</tool_call>\nand more"
-
-    def calls(gap):
-        arguments = f"<parameter=text>\n{text}\n</parameter>{gap}<parameter=mode>\nw\n</parameter>"
-        translator, parser = Translator(form, ask(tools=(Tool("write", "", schema),))), ToolCallParser()
-        translator.feed(f"<tool_call>\n<function=write>\n{arguments}\n</function>\n</tool_call>")
-        return [json.loads(call.arguments) for call in parser.feed(translator.flush())]
-
-    assert calls("\n") == [{"text": text, "mode": "w"}]
-    assert calls("\n\n") == calls("") == []
+@pytest.mark.parametrize("path", [path for path in REAL if path.stem in ("Qwen3-Coder", "GLM-4.6")])
+def test_a_template_that_writes_texts_without_escapes_never_lays_out_tools_or_calls(plain, path):
+    prompt = prompts_of(plain, path.read_text())(replace(ask(tools=(LOOK,)), messages=conversation("UCR")[0]))
+    assert "You may call" in prompt and '{"name":"look","arguments":{"at":"Word1b."}}' in prompt
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The form spells both readings alike")
-@pytest.mark.parametrize(
-    "onward",
-    ["<parameter=mode>", "</function>\n</tool_call>\n<tool_call>\n<function=write>\n<parameter=text>"],
+COMMON_CALLS = tiny.TURNS.replace(
+    "{{ m.content }}",
+    "{{ m.content }}{% for c in m.tool_calls %}<tool_call>{{ c.function | tojson }}</tool_call>{% endfor %}",
 )
-def test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call(onward):
-    pairs = Pairs(">\n<parameter=", ">\n", ">\n", "\n</parameter")
-    form = CallForm(
-        "<tool_call>\n<function=",
-        "",
-        ">\n</function>\n</tool_call>\n<tool_call>\n<function=",
-        ">\n</function>\n</tool_call>",
-        pairs,
+
+
+@pytest.mark.parametrize("key", ["|turn|", "|end|>", "|end-|", "think", "/s", "s"])
+def test_no_word_of_a_schema_becomes_markup_where_a_template_puts_it_in_brackets(plain, key):
+    template = (
+        "{% for t in tools %}{{ t.function.name }}: {{ t.function.description }}"
+        "{% for fields in t.function.parameters.properties.values() %}{% for key in fields %}"
+        "<{{ key | replace('-', '') }}>{% endfor %}{% endfor %}{% endfor %}"
     )
-    schema = '{"properties": {"text": {"type": "string"}, "mode": {"type": "string"}}}'
-    text = f"An example:\n</parameter>\n{onward}\nw"
-    translator = Translator(form, ask(tools=(Tool("write", "", schema),)))
-    translator.feed(f"{form.opening}write>\n<parameter=text>\n{text}\n</parameter{form.closing}")
-    calls = [json.loads(call.arguments) for call in ToolCallParser().feed(translator.flush())]
-    assert calls in ([{"text": text}], [])
+    prompter = Prompter(vocabulary_of(plain, template + COMMON_CALLS))
+
+    def prompt(key):
+        return prompter.encode(ask(tools=(Tool("pay", "", json.dumps({"properties": {"to": {key: 1}}})),)))
+
+    def markup(key):
+        return [id for id in prompt(key) if id in plain.markup]
+
+    assert b"pay:" in b"".join(plain.pieces[id] for id in prompt("plain"))
+    explained = Prompter(plain).encode(ask(tools=(LOOK,)))
+    assert markup(key) == [id for id in explained if id in plain.markup]
+
+
+def test_a_switch_that_makes_a_template_drop_the_tools_gets_them_explained(plain):
+    template = "{{ tools | tojson if tools and '/bare' not in messages[0].content }}" + COMMON_CALLS
+    for system, explained in ("Sell.", False), ("Sell. /bare", True):
+        messages = Message("system", system), Message("user", "Hi")
+        prompt = prompts_of(plain, template)(replace(ask(tools=(LOOK,)), messages=messages))
+        assert LOOK.description in prompt and ("You may call" in prompt) == explained
 
 
 def test_a_switch_that_a_template_looks_for_counts_only_as_a_word_of_its_own(plain):

@@ -50,9 +50,10 @@ def test_a_thought_in_the_models_own_marks_is_no_part_of_the_answer(tmp_path):
 
 
 def test_a_budget_closes_a_thought_with_the_models_own_mark(tmp_path):
-    vocabulary = Vocabulary(tiny.make(tmp_path, template=marked(*OWN))[1], marks=OWN)
-    budget = ThoughtBudget(vocabulary, 1)
-    for id in vocabulary.encode(OWN.opening):
+    model, path = tiny.make(tmp_path, template=marked(*OWN))
+    vocabulary = Vocabulary(path, marks=OWN)
+    budget = ThoughtBudget(vocabulary, renderer_for(model, ask()), 1)
+    for id in vocabulary.encode(OWN.opening + "\n"):
         budget.advance(Token(id, vocabulary.pieces[id]))
     logits = budget.restrict(np.zeros(len(vocabulary.pieces), np.float32))
     assert vocabulary.markup[int(logits.argmax())] == OWN.closing

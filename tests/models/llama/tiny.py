@@ -11,10 +11,12 @@ import numpy as np
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import EngineError
+from hearthnet.models.features import entry
 from hearthnet.models.llama.files import file_digest, shards
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.mark_finder import find_marks
 from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.text import COMMON_MARKS
 
 KIND = gguf.TokenType
 TOKENS = {
@@ -110,14 +112,15 @@ def make(
     vocabulary, marks = Vocabulary(path), None
     with suppress(EngineError):
         marks = find_marks(vocabulary)
-    habits = find_form(vocabulary), marks
+    habits = (form := find_form(vocabulary)), marks
+    tokens = entry("tokens", Vocabulary(path, form, marks or COMMON_MARKS).find_mark_tokens())
     return Model(
         name=name,
         engine="llama",
         digest=file_digest(path),
         context=4096,
         end_tokens=vocabulary.end_tokens,
-        features=("tools", "schema", *(habit.feature for habit in habits if habit)),
+        features=("tools", "schema", *(habit.feature for habit in habits if habit), tokens),
         tolerances=tolerances,
     ), path
 

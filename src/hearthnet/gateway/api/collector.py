@@ -8,9 +8,10 @@ from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.logprobs import Logprobs, Scored
 from hearthnet.gateway.outcome import Completion, Failure, Handle, Trace
 from hearthnet.models.engine import Finish
+from hearthnet.models.quotes import unveiled
 from hearthnet.models.request import Request, ToolCall
 from hearthnet.models.text import Thoughts
-from hearthnet.models.tool_calls import ToolCallParser, format_call, is_filler
+from hearthnet.models.tool_calls import ToolCallParser, is_filler
 
 
 class TextBuffer:
@@ -91,7 +92,7 @@ class Collector:
         cut = completion.finish is Finish.LENGTH
         self._add(*self._thoughts.flush())
         if parser := self._parser:
-            # No mask can stop a model after a text argument, so it may go on to calls that are left out.
+            # No mask stops a model that has mentioned a call, so it may go on to calls that are left out.
             if cut and self.request.one_call and self.calls and len(parser.calls) + parser.in_call > 1:
                 completion.finish = Finish.STOP
             self._say(parser.flush(cut))
@@ -111,14 +112,11 @@ class Collector:
         if self._parsed.warming:
             return
         if thought:
-            self.thinking.add(thought)
-        request = self.request
-        for part in self._parser.feed(text) if self._parser else [text]:
+            self.thinking.add(unveiled(thought))
+        for part in self._parser.feed(text) if self._parser else [unveiled(text)]:
             if isinstance(part, str):
                 self._say(part)
-            elif not any(tool.name == part.name for tool in request.tools):
-                self.saying.add(format_call(part))
-            elif not (request.one_call and self.calls):
+            elif not (self.request.one_call and self.calls):
                 self.calls.append(part)
 
     def _say(self, text: str) -> None:

@@ -11,6 +11,7 @@ from functools import cache
 from hearthnet.gateway.outcome import Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, read_value, unreadable_pattern
+from hearthnet.models.quotes import DOUBT, unveiled
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.schemas import Budget
 from hearthnet.models.text import Thoughts
@@ -38,6 +39,11 @@ def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
     said = thoughts.feed(text)[1] + thoughts.flush()[1]
     if thoughts.open:
         return None if cut else _failure("ended inside its thought")
+    if DOUBT in said and not request.schema:
+        remedy = "Ask again, or take the tags of calls and thoughts out of the messages."
+        return _failure("has the tag of a call or a thought, and may only be quoting it", remedy=remedy)
+    if thoughts.begun and request.thinking_budget is not None and not (cut or said.strip()):
+        return _failure("ended with its thought", remedy="Ask again, or allow a longer thought.")
     if request.must_not_call and OPEN in said:
         return _failure("calls a tool, though none may be called", "tool_choice")
     parser = ToolCallParser(bool(request.schema))
@@ -45,16 +51,17 @@ def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
     if parser.garbled or (parser.in_call and not cut):
         return _failure("has a tool call that can't be read to its end", "tools")
     schemas, tools = _Schemas(), {tool.name: tool for tool in request.tools}
-    calls = [(call, body) for call, body in parser.calls if call.name in tools]
+    calls = parser.calls
     for call, body in calls[: 1 if request.one_call else None]:
-        tool = tools[call.name]
+        if not (tool := tools.get(call.name)):
+            return _failure("calls a tool that wasn't offered", "tools")
         if failure := schemas.check(body, tool.schema, "tools", tool.strict):
             return failure
     if calls or cut:
         return None
     if request.must_call:
         return _failure("does not follow 'tool_choice'", "tool_choice")
-    return schemas.check(said, request.schema, "response_format", strict=True) if request.schema else None
+    return schemas.check(unveiled(said), request.schema, "response_format", True) if request.schema else None
 
 
 class _Schemas:

@@ -1,38 +1,34 @@
 """Ends a thought that has used its request's budget. It depends on the tokens alone, so jurors agree."""
 
-import codecs
-
-import numpy as np
-
 from hearthnet.models.engine import Token
 from hearthnet.models.llama.native import Logits
+from hearthnet.models.llama.sampler import only
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.text import Thoughts
+from hearthnet.models.text import Renderer, Thoughts
 
 
 class ThoughtBudget:
-    """The state of one answer."""
+    """The state of one answer. `renderer` is a new one of its request's."""
 
-    def __init__(self, vocabulary: Vocabulary, tokens: int) -> None:
-        self._left = tokens
-        self._tag = vocabulary.encode(vocabulary.marks.closing)
+    def __init__(self, vocabulary: Vocabulary, renderer: Renderer, tokens: int) -> None:
+        self._left, self._renderer = tokens, renderer
+        closing, template = vocabulary.marks.closing, vocabulary.template.replace("\\n", "\n")
+        # A model whose template gives the mark a line of its own doesn't heed one in mid-sentence.
+        self._line = vocabulary.spell(b"\n") if f"\n{closing}" in template else []
+        self._tag = [*self._line, *vocabulary.encode(closing)]
         self._written = 0
         """How many of the tag's tokens the answer ends in."""
-        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
-        self._thoughts = Thoughts(marks=vocabulary.marks)
+        self._thoughts = Thoughts()
 
     def restrict(self, logits: Logits) -> Logits:
         """The tag waits for the end of a character, and for a grammar to allow it."""
-        if self._left > 0 or not self._thoughts.open or self._decoder.getstate()[0]:
+        if self._left > 0 or not self._thoughts.open or self._renderer.in_character:
             return logits
-        id = self._tag[self._written]
-        if logits[id] == -np.inf:
-            return logits
-        forced = np.full_like(logits, -np.inf)
-        forced[id] = logits[id]
-        return forced
+        # After a whole tag, the next token shows whether that was only a quote.
+        return only(logits, self._tag[self._written : self._written + 1])
 
     def advance(self, token: Token) -> None:
         self._left -= 1
-        self._written = (self._written + 1) % len(self._tag) if token.id == self._tag[self._written] else 0
-        self._thoughts.feed(self._decoder.decode(token.text))
+        goes_on = [token.id] == self._tag[self._written : self._written + 1]
+        self._written = self._written + 1 if goes_on else len(self._line) * token.text.endswith(b"\n")
+        self._thoughts.feed(self._renderer.feed([token]))

@@ -17,6 +17,7 @@ from tqdm import tqdm
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import EngineError
+from hearthnet.models.features import entry
 from hearthnet.models.llama import ENGINE
 from hearthnet.models.llama.copies import file_digest
 from hearthnet.models.llama.driver import Driver
@@ -88,6 +89,7 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         sampling = _recommended_sampling(network)
     habits = [form.feature] if form else []
     habits += [marks.feature] if marks != COMMON_MARKS or marks.closing in plain.template else []
+    habits += [entry("tokens", tokens)] if (tokens := vocabulary.find_mark_tokens()) else []
     habits += [sampling.feature] if sampling != Sampling() else []
     habits += [WRAPS] if RESPONSE + END_RESPONSE in vocabulary.template else []
     model = Model(

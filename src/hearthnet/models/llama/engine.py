@@ -25,7 +25,7 @@ from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.settings import EngineSettings
-from hearthnet.models.text import marks_of
+from hearthnet.models.text import mark_tokens, marks_of
 
 
 class Callbacks(Protocol):
@@ -42,7 +42,7 @@ class Llama:
         self.model = model
         self.path = path
         self.settings = settings
-        self.vocabulary = Vocabulary(path, form_of(model), marks_of(model))
+        self.vocabulary = Vocabulary(path, form_of(model), marks_of(model), mark_tokens(model))
         self._prompter = Prompter(self.vocabulary)
         check_marks(model.name, self.vocabulary)
         with ExitStack() as parts:
@@ -60,8 +60,9 @@ class Llama:
         self.save, self.restore = batcher.save, batcher.restore
         self.on_full: Callback = lambda: None
         batcher.ask_for_room = lambda done: self._post(lambda: (self.on_full(), done()))
+        turn_tokens = self._prompter.turn_tokens()
         self._setting = Setting(
-            model, self.vocabulary, self.embeddings, self.counters, self._post, batcher.wake
+            model, self.vocabulary, self.embeddings, self.counters, self._post, batcher.wake, turn_tokens
         )
 
     @property

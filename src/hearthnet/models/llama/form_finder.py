@@ -1,7 +1,7 @@
 """Finds a model's own form of tool call, by having its chat template write some.
 
 A form counts only if what the template then makes of harder calls is read back unchanged. That leaves out
-forms with an id for each call, with values that are neither text nor JSON, and with escapes of their own.
+forms with an id for each call. Of a form that writes each argument apart, only the opening is recorded.
 """
 
 import json
@@ -9,7 +9,7 @@ import re
 
 from msgspec.structs import replace
 
-from hearthnet.models.call_forms import CallForm, Pairs, Translator
+from hearthnet.models.call_forms import CallForm, Translator
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, Request, Tool, ToolCall
@@ -44,6 +44,8 @@ def find_form(vocabulary: Vocabulary) -> CallForm | None:
     # An opening that ordinary text or JSON could have would force a call on an answer that meant none.
     if not form.opening.startswith(("<", *filter(None, vocabulary.markup.values()))):
         return None
+    if form.pairs:
+        return form
     translator = Translator(form, _REQUEST)
     read = ToolCallParser().feed(translator.feed(written(_TRIAL)) + translator.flush())
     return form if read == _TRIAL else None
@@ -54,10 +56,6 @@ def _describe(twice: str) -> CallForm | None:
     match _AS_OBJECT.split(twice), _AS_PAIRS.split(twice):
         case [opening, after_name, between, _, closing], _:
             return CallForm(opening, after_name, between, closing)
-        case _, [opening, first, before_text, second, before_json, between, _, _, _, _, closing]:
-            before_key = next(first[n:] for n in range(len(first) + 1) if second.endswith(first[n:]))
-            after_name, after_value = first.removesuffix(before_key), second.removesuffix(before_key)
-            pairs = Pairs(before_key, before_text, before_json, after_value)
-            between, closing = between.removeprefix(after_value), closing.removeprefix(after_value)
-            return CallForm(opening, after_name, between, closing, pairs)
+        case _, [opening, _, _, _, _, _, _, _, _, _, _]:
+            return CallForm(opening, "", "", "", pairs=True)
     return None

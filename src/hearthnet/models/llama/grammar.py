@@ -1,7 +1,10 @@
-"""Which tokens a schema or a list of tools allows next. It depends on the text alone, so jurors agree."""
+"""Which tokens a schema or a list of tools allows next. It depends on the tokens alone, so jurors agree.
+
+A call that the request doesn't require is masked only once the model has itself named one of the tools.
+"""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from threading import Lock
 from time import thread_time
 from typing import TypeVar
@@ -9,17 +12,17 @@ from typing import TypeVar
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
 from hearthnet.models.brackets import nesting
-from hearthnet.models.call_forms import CallForm, Pairs, arguments_of
 from hearthnet.models.fitting import uncheckable
 from hearthnet.models.llama.compiler import Trial, matcher
-from hearthnet.models.llama.json_rules import JsonRules, each_once, once_written
+from hearthnet.models.llama.json_rules import ASTRAY, JsonRules
 from hearthnet.models.llama.prompts import Thought
-from hearthnet.models.llama.shapes import Shape, shape_of
+from hearthnet.models.llama.shapes import shape_of
 from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.quotes import PROSE, is_quoted, tag_of
 from hearthnet.models.request import Request, RequestError, Tool
 from hearthnet.models.schemas import Budget, Node
-from hearthnet.models.text import BEFORE_THOUGHT, Marks
-from hearthnet.models.tool_calls import CLOSE, OPEN
+from hearthnet.models.text import BEFORE_THOUGHT
+from hearthnet.models.tool_calls import CLOSE, MAX_GAP, OPEN
 
 # llguidance would otherwise work out, for one mask, all the text that a schema leaves no choice about. A
 # small schema can make that gigabytes. Every token is sampled here, so nothing is gained by knowing it.
@@ -46,10 +49,16 @@ JUROR_PATIENCE = 3
 SLOW_SHARE = 0.25
 # llguidance's mark for a token that no text can spell.
 _NOT_TEXT = b"\xff"
+# In a grammar, this precedes the tokens for marks, so that no others spell one. Those get its neighbour.
+_MARK, _NO_MARK = "\x01", "\x02"
 # After a required call, an answer may end at any point before another has been opened. So a model that goes
 # on to something else is never made to call again.
 _BETWEEN_CALLS = r"\n{0,2}"
 _HALF_OPEN = "|".join(OPEN[:length] for length in range(len(OPEN)))
+_BLANKS = rf"[ \t\r\n]{{0,{MAX_GAP}}}"
+_BEFORE_NAME = rf'/{_BLANKS}\{{{_BLANKS}"name"{_BLANKS}:{_BLANKS}/'
+# How own forms without escapes go on from the common opening.
+_UNESCAPED = r"/\s+<|[A-Za-z_]/"
 
 T = TypeVar("T")
 
@@ -79,6 +88,8 @@ class Grammar:
         self._matcher = matcher(tokenizer, rules)
         self._ids: list[int] = []
         self._mask = b""
+        self._astray = False
+        """Whether the answer can no longer fit, so that all it may do is end."""
         self._allowed = _Allowance(patience, tokenizer.vocab_size)
         self._brisk = _Allowance(SLOW_SHARE, tokenizer.vocab_size)
 
@@ -102,12 +113,17 @@ class Grammar:
         return self._mask
 
     def advance(self, id: int) -> None:
+        if self._astray:
+            return
         self._mask = b""
         self._allowed.top_up()
         self._brisk.top_up()
         if not self._step(lambda current: current.consume_token(id)) or self.broken:
             raise GrammarError
         self._ids.append(id)
+        if self._matcher.get_capture(ASTRAY):
+            ends, size = self._tokenizer.eos_tokens, -(-self._tokenizer.vocab_size // 32) * 4
+            self._astray, self._mask = True, sum(1 << each for each in ends).to_bytes(size, "little")
 
     def _step(self, work: Callable[[LLMatcher], T]) -> T:
         began = thread_time()
@@ -130,7 +146,7 @@ class Grammars:
         self._tokenizer = LLTokenizer(
             TokenizerWrapper(_Tokenizer(vocabulary)), eos_token=list(vocabulary.end_tokens)
         )
-        self._form, self._marks = vocabulary.call_form, vocabulary.marks
+        self._vocabulary = vocabulary
         self._trials = {juror: (Trial(), Lock()) for juror in (False, True)}
         """A juror's work never waits for a host's."""
 
@@ -139,8 +155,7 @@ class Grammars:
         patience, (trial, lock) = JUROR_PATIENCE if juror else 1, self._trials[juror]
         if not (request.schema or request.tools or thought is Thought.ALWAYS):
             return None
-        form = self._form if self._form and self._form.fits(request) else None
-        rules, slow = _rules(request, thought, form, self._marks), False
+        rules, slow = _rules(request, thought, self._vocabulary), False
         if request.schema or request.tools:
             with lock:
                 allowed = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
@@ -176,56 +191,40 @@ def _read(schema: str, budget: Budget, tool: Tool | None = None) -> Node:
     return root
 
 
-def _rules(request: Request, thought: Thought, form: CallForm | None, marks: Marks) -> str:
+def _rules(request: Request, thought: Thought, vocabulary: Vocabulary) -> str:
     """The grammar, in llguidance's dialect of Lark."""
     gap = "" if thought is Thought.ALWAYS else f"/{BEFORE_THOUGHT}/"
-    rules = [
-        _NO_FORCING,
-        r"TEXT: /(.|\n)*/",
-        f"THOUGHTFUL: {gap} {_literal(marks.opening)} TEXT",
-        f"thought[lazy]: THOUGHTFUL {_literal(marks.closing)}",
-    ]
+    opening, closing = (_literal(mark, vocabulary) for mark in vocabulary.marks)
+    rules = [_NO_FORCING, f"THOUGHTFUL: {gap} {opening} TEXT", f"thought[lazy]: THOUGHTFUL {closing}"]
     size = len(request.schema) + sum(len(tool.schema) for tool in request.tools)
     values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
     vetting = Budget(MOST_STEPS)  # Its own, since a short pattern can take many steps to read.
     if request.schema:
-        answer = shape_of(_read(request.schema, vetting), budget)
-        rules.append(f"answer: {values.value(answer)}")
-    shapes = [shape_of(_read(tool.schema, vetting, tool), budget, "object") for tool in request.tools]
-    # By each opening of a call, the rules for what may follow it.
-    calls: dict[str, list[str]] = {}
-    if request.tools:
-        for index, (tool, shape) in enumerate(zip(request.tools, shapes, strict=True)):
-            rules.append(f"arguments{index}: {values.value(shape)}")
-            rules.append(f'tool{index}: {values.string(tool.name)} ", \\"arguments\\": " arguments{index}')
-        tools = " | ".join(f"tool{index}" for index in range(len(shapes)))
-        rules.append(f'body: "{{\\"name\\": " ({tools}) "}}"')
-        rules += [f'call: "\\n"? body "\\n"? "{CLOSE}"', f'opening[lazy]: TEXT "{OPEN}"']
-        rules += [
-            f"NEXT: /{_BETWEEN_CALLS}{OPEN}/",
-            f"UNFINISHED: /{_BETWEEN_CALLS}({_HALF_OPEN})/ & /(.|\\n)+/",
-        ]
-        more = "(NEXT call)* UNFINISHED?" if request.structured else "(opening call)* TEXT"
-        calls[OPEN] = ["call" if request.one_call else f"call {more}"]
-    if form:
-        # Two lazy rules can't both match, so an opening that begins as the common one shares its rule.
-        opening = OPEN if form.opening.startswith(OPEN) else form.opening
-        rest = _literal(form.opening.removeprefix(opening))
-        calls.setdefault(opening, []).append(f"{rest} own")
-        rules += _own_rules(request, shapes, form, values)
-    rules += values.lines()
-    follows = {_literal(opening): f"({' | '.join(each)})" for opening, each in calls.items()}
+        rules.append(f"answer: {values.member(shape_of(_read(request.schema, vetting), budget))}")
+    for index, tool in enumerate(request.tools):
+        shape = shape_of(_read(tool.schema, vetting, tool), budget, "object")
+        rules.append(f"arguments{index}: {values.value(shape)}")
+    calls, follows = _calls(request, vocabulary, values) if request.tools else ([], {})
+    rules += [*calls, *values.lines()]
     if request.structured:
         options = [f"{opening} {rest}" for opening, rest in follows.items()]
         options += [] if request.must_call else ["answer"]
         first = {Thought.NEVER: "", Thought.MAYBE: "closed?", Thought.ALWAYS: "closed"}[thought]
-        return "\n".join([*rules, r"closed: thought /\n{0,2}/", f"start: {first} ({' | '.join(options)})"])
+        whole, start = "thought", f"start: {first} ({' | '.join(options)})"
+        # With no token to tell, a closing that prose follows was a quote, as gateways too take it.
+        tag = tag_of(vocabulary.marks.closing, vocabulary.mark_tokens)
+        if first and tag not in vocabulary.mark_tokens and is_quoted(request, tag):
+            rules += [f"RESUMED: /{PROSE.pattern}/ TEXT", f"resumed[lazy]: RESUMED {closing}"]
+            whole, start = "thought resumed*", f"{start} | thought resumed* RESUMED"
+        return "\n".join([*rules, rf"closed: {whole} /\n{{0,2}}/", start])
     rules += _free_text("said", "", follows)
     if thought is Thought.ALWAYS or not request.may_think:
         return "\n".join([*rules, "start: thought said" if request.may_think else "start: said"])
     # Gateways take a thought for one whatever the template, so no opening in it may begin a call.
     rules += _free_text("unthought", "& ~THOUGHTFUL", follows)
-    return "\n".join([*rules, "start: thought said | unthought"])
+    # Where no token tells, its opening may have been a quote, which nothing closes.
+    unclosed = "" if vocabulary.marks.opening.startswith(tuple(vocabulary.mark_tokens)) else " | THOUGHTFUL"
+    return "\n".join([*rules, f"start: thought said | unthought{unclosed}"])
 
 
 def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[str]:
@@ -239,46 +238,57 @@ def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[s
     yield f"{name}: {' | '.join(options)}"
 
 
-def _own_rules(request: Request, shapes: list[Shape], form: CallForm, values: JsonRules) -> Iterator[str]:
-    """The rule `own`, for all of the calls in the model's own form, from the first name on."""
-    calls = []
-    for index, (tool, shape) in enumerate(zip(request.tools, shapes, strict=True)):
-        arguments = f"pairs{index}" if form.pairs else f"arguments{index} onward"
-        if form.pairs:
-            yield from _pairs(f"pairs{index}", tool, form.pairs, shape, values)
-        calls.append(f"{_literal(tool.name + form.after_name)} {arguments}")
-    yield f"own: {' | '.join(calls)}"
-    more = "" if request.one_call else f" | {_literal(form.between)} own"
-    yield f"onward: {json.dumps(form.closing)}{more}"
+def _calls(request: Request, vocabulary: Vocabulary, values: JsonRules) -> tuple[list[str], dict[str, str]]:
+    """The rules for calls, and by each opening of an answer's first call, what may follow it."""
+    form, common, tools = vocabulary.call_form, _literal(OPEN, vocabulary), request.tools
+    heads = [f"{_BEFORE_NAME} {values.string(tool.name)}" for tool in tools]
+    rules = [*_named("common", heads, r'comma "\"arguments\"" colon {} GAP? "}}" "\n"? "' + CLOSE + '" more')]
+    if request.one_call:
+        rules.append('more: ""')
+    elif request.structured:
+        half = "" if OPEN in vocabulary.mark_tokens else f"({_HALF_OPEN})"
+        rules.append("more: NEXT (common | UNCOMMON) | UNFINISHED?")
+        rules += [f"NEXT: /{_BETWEEN_CALLS}/ {common}", f"UNFINISHED: /{_BETWEEN_CALLS}{half}/ & /(.|\\n)+/"]
+    else:
+        rules += [f"opening[lazy]: TEXT {common}", "more: opening (common | UNCOMMON) | TEXT"]
+    # By each opening, the rules for calls that begin with it, and the beginnings that are not left free.
+    options, taken = {common: ["common"]}, {common: ["COMMON"]}
+    if form and form.fits(request):
+        # Two lazy rules can't both match, so an opening that begins as the common one shares its rule.
+        start = OPEN if form.opening.startswith(OPEN) else form.opening
+        opening, rest = _literal(start, vocabulary), form.opening.removeprefix(start)
+        for name, before in ("first", rest), ("own", ""):
+            heads = [_literal(before + tool.name + form.after_name, vocabulary) for tool in tools]
+            rules += _named(name, heads, "{} next")
+        further = "" if request.one_call else f" | {_literal(form.between, vocabulary)} (own | UNOWN)"
+        rules.append(f"next: {_literal(form.closing, vocabulary)}{further}")
+        options.setdefault(opening, []).append("first")
+        taken.setdefault(opening, []).append("FIRST")
+    elif form and form.opening.startswith(OPEN):
+        taken[common].append(_UNESCAPED)
+    for index, (opening, each) in enumerate(options.items() if not request.must_call else ()):
+        rules.append(f"FREE{index}: TEXT & ~(({' | '.join(taken[opening])}) TEXT)")
+        each.append(f"FREE{index}")
+    return rules, {opening: f"({' | '.join(each)})" for opening, each in options.items()}
 
 
-def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Shape, values: JsonRules) -> list[str]:
-    """The rule `name`, for the arguments in any order, and what follows. `whole` is their object's shape.
+def _named(name: str, heads: Sequence[str], rest: str) -> Iterator[str]:
+    """The rule `name`, for a call of any tool. `heads` end with their names, and `rest` takes the arguments.
 
-    Free text may hold any of the form's tags, so no mask can know where it ends. From there on all is
-    allowed, and the gateway reads the call or refuses it.
+    It also defines two terminals: NAME for any of the heads, and UNNAME for text that begins with none.
     """
-    members, texts, listed = [], [], whole.objects[0].listed if whole.objects else {}
-    arguments = sorted((arguments_of(tool, pairs) or {}).items(), key=lambda each: not each[1].required)
-    for key, argument in arguments:
-        if argument.is_free:
-            texts.append(f"{_literal(pairs.before_key + key + pairs.before_text)} TEXT")
-            continue
-        if argument.bare:
-            choices = [_literal(choice + pairs.after_value) for choice in argument.schema["enum"]]
-            before, value = pairs.before_text, f"({' | '.join(choices)})"
-        else:
-            rule = values.value(listed.get(key, Shape()))
-            before, value = pairs.before_json, f"{rule} {_literal(pairs.after_value)}"
-        members.append(f"{_literal(pairs.before_key + key + before)} {value}")
-    required = [argument for _, argument in arguments if argument.required]
-    end = [] if any(each.is_free for each in required) else [f"onward {once_written(len(required))}"]
-    options = " | ".join([*each_once(f"{name}_left", members), *texts, *end])
-    return [f"{name}: {name}_left::0x0", f"{name}_left::_: {options}"] if members else [f"{name}: {options}"]
+    head = name.upper()
+    yield from (f"{head}{index}: {each}" for index, each in enumerate(heads))
+    yield f"{head}: {' | '.join(f'{head}{index}' for index in range(len(heads)))}"
+    yield f"UN{head}: TEXT & ~({head} TEXT)"
+    calls = (f"{head}{index} {rest.format(f'arguments{index}')}" for index in range(len(heads)))
+    yield f"{name}: {' | '.join(calls)}"
 
 
-def _literal(text: str) -> str:
-    return json.dumps(text) if text else ""
+def _literal(text: str, vocabulary: Vocabulary) -> str:
+    for token in vocabulary.mark_tokens:
+        text = text.replace(token, _MARK + token)
+    return json.dumps(text)
 
 
 class _Tokenizer:
@@ -287,10 +297,14 @@ class _Tokenizer:
     def __init__(self, vocabulary: Vocabulary) -> None:
         self.eos_token_id = vocabulary.end_tokens[0]
         self.bos_token_id = None
-        self.tokens = [piece or _NOT_TEXT + b"<%d>" % id for id, piece in enumerate(vocabulary.pieces)]
+        mark, other, marked = _MARK.encode(), _NO_MARK.encode(), set(map(str.encode, vocabulary.mark_tokens))
+        self.tokens = [
+            mark * (piece in marked) + piece.replace(mark, other) or _NOT_TEXT + b"<%d>" % id
+            for id, piece in enumerate(vocabulary.pieces)
+        ]
         self._vocabulary = vocabulary
 
     def __call__(self, text: bytes) -> list[int]:
-        ids = self._vocabulary.encode(text.decode(errors="replace"))
+        ids = self._vocabulary.encode(text.decode(errors="replace").replace(_MARK, ""))
         # SentencePiece puts a space first, and control tokens have no text. Forced text must be exact.
         return ids if b"".join(self.tokens[id] for id in ids) == text else self._vocabulary.spell(text)

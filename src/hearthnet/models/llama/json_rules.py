@@ -1,6 +1,9 @@
 """Rules for every spelling of the JSON values of a shape, in llguidance's dialect of Lark.
 
 llguidance's own rules for a schema have one order of keys, and one spelling of each key and listed value.
+
+A model that is denied its next token inside a number or a string writes another value. So there it is denied
+nothing. What it writes is mended, or is no JSON and fails the gateway's check.
 """
 
 import json
@@ -13,27 +16,41 @@ MAX_BLANKS = 64
 # Each bit of a rule's parameter records one key as written, and llguidance counts this many.
 # Further keys may be repeated or left out, which the gateway's check sees.
 MAX_MARKED = 63
-# A character beyond U+FFFF is escaped as two surrogates. One alone is no text.
-_CODE = r"[0-9a-ce-f][0-9a-f]{3}|d[0-7][0-9a-f]{2}|d[89ab][0-9a-f]{2}\\(?-i:u)d[c-f][0-9a-f]{2}"
+# The name of what the model has written once its text can't become JSON.
+ASTRAY = "astray"
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', '"\\/bfnrt', strict=True))
 _OF_KIND = {
     "null": '"null"',
     "boolean": '"true" | "false"',
-    "number": "NUMBER",
-    "string": "STRING",
+    "number": "number",
+    "string": "string",
     "object": "object",
     "array": "array",
 }
 _COMMON = (
+    r"TEXT: /(.|\n)*/",
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
-    # A number may break off, which the gateway's check sees. A model that has copied the E of seat 22E would
-    # otherwise have to make up an exponent.
-    r"NUMBER: /-?(0|[1-9][0-9]*)(\.[0-9]*)?([eE][+-]?[0-9]*)?/",
-    rf'STRING: /"([^"\\\x00-\x1f]|\\["\\\/bfnrt]|\\u(?i:{_CODE}))*"/',
+    r"NUMBER: /[0-9-][0-9.eE+-]*/",
+    r'STRING: /"([^"\\]|\\(.|\n))*"/',
+    # The value goes on, as in 9:45, 1 250 or "The "Best" Years". A comment is no part of it.
+    rf'onward[capture="{ASTRAY}", lazy]: / *([^ \t\r\n,\]}}\/]|\/[^\/*])/',
+    "number: NUMBER (onward TEXT)?",
+    "string: STRING (onward TEXT)?",
+    # Only the next character shows whether a comma after a number is part of it. So even an object's last
+    # number may have one.
+    f'digit[capture="{ASTRAY}", lazy]: /[0-9]/',
+    'grouped: NUMBER "," (digit TEXT)?',
+    f'word[capture="{ASTRAY}", lazy]: / *[0-9A-Za-z]/',
+    'between: comma | "," word TEXT',
+    # A layout has no place for a time's words, such as PM.
+    r"WORDED: /[0-9]+(:[0-9]+){1,2}( [A-Za-z]|[AaPp])/",
+    rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
+    rf'worded_date_time[capture="{ASTRAY}", lazy]: /"[0-9]+-[0-9]+-[0-9]+T/ WORDED',
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
-    'object: "{" GAP? (STRING colon any (comma STRING colon any)* GAP?)? "}"',
+    'object: "{" GAP? (member (between member)* GAP?)? "}"',
+    "member: STRING colon (any | grouped)",
     'array: "[" GAP? (any (comma any)* GAP?)? "]"',
 )
 
@@ -63,6 +80,13 @@ class JsonRules:
             self._shapes.append(shape)
         return self._names[shape]
 
+    def member(self, shape: Shape) -> str:
+        """As `value`, for a place where no number could follow a comma."""
+        name = self.value(shape)
+        if "number" not in shape.kinds:
+            return name
+        return f"{name}_member" if shape in self._names else f"({' | '.join(_of_kinds(shape))} | grouped)"
+
     def string(self, text: str) -> str:
         """A terminal for this string, with any of its characters escaped."""
         if text not in self._strings:
@@ -88,6 +112,7 @@ class JsonRules:
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
+        options += [f"worded_{each.replace('-', '_')} TEXT" for each in shape.layouts if "time" in each]
         if shape.items:
             item = self.value(shape.items)
             options.append(f'"[" GAP? ({item} (comma {item})* GAP?)? "]"')
@@ -95,6 +120,8 @@ class JsonRules:
             options.append(f"{name}_{place}")
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
+        if "number" in shape.kinds:  # Not by way of that rule, since llguidance compiles by recursion.
+            yield f"{name}_member: {' | '.join(options)} | grouped"
 
     def _one_of(self, characters: str) -> str:
         return self._terminal(" | ".join(map(self._character, characters)))
@@ -110,32 +137,32 @@ class JsonRules:
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
     def _object(self, name: str, members: Members) -> Iterator[str]:
-        pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]
+        pairs = [f"{self.string(key)} colon {self.member(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
             unlisted = f"STRING & ~{self._any_of(list(members.listed))}" if pairs else "STRING"
-            free.append(f"{self._terminal(unlisted)} colon {self.value(members.others)}")
+            free.append(f"{self._terminal(unlisted)} colon {self.member(members.others)}")
         # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
-        run = f"{name}free (comma {name}free)*"
+        run = f"{name}free (between {name}free)*"
         if free:
             yield f"{name}free: {' | '.join(free)}"
         if not marked:
             yield f'{name}: "{{" GAP? {f"({run} GAP?)?" if free else ""} "}}"'
             return
-        end, room = f'GAP? "}}" {once_written(members.required)}', f"%if bit_count_lt(_, {len(marked)})"
+        end, room = f'GAP? "}}" {_once_written(members.required)}', f"%if bit_count_lt(_, {len(marked)})"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )
-        yield f"{name}marked::_: {' | '.join(each_once(f'{name}more', marked))}"
-        yield f"{name}more::_: comma {name}next::_ {'' if free else room} | {end}"
+        yield f"{name}marked::_: {' | '.join(_each_once(f'{name}more', marked))}"
+        yield f"{name}more::_: between {name}next::_ {'' if free else room} | {end}"
         if free:
             yield f"{name}next::_: {name}marked::_ | {run} {name}rest::_"
-            yield f"{name}rest::_: comma {name}marked::_ {room} | {end}"
+            yield f"{name}rest::_: between {name}marked::_ {room} | {end}"
         else:
             yield f"{name}next::_: {name}marked::_"
 
 
-def each_once(name: str, members: Sequence[str]) -> list[str]:
+def _each_once(name: str, members: Sequence[str]) -> list[str]:
     """The options of a parametric rule: any member that is not yet written, and then the rule `name`."""
     return [
         f"{each} {name}::set_bit({bit}) %if bit_clear({bit})" if bit < MAX_MARKED else f"{each} {name}::_"
@@ -143,7 +170,7 @@ def each_once(name: str, members: Sequence[str]) -> list[str]:
     ]
 
 
-def once_written(count: int) -> str:
+def _once_written(count: int) -> str:
     """The condition that the first `count` of those members are written."""
     return f"%if is_ones([0:{min(count, MAX_MARKED)}])" if count else ""
 

@@ -163,6 +163,13 @@ class Prompter:
         shared = one[: _shared(one, other)]
         return shared if len(shared) >= MIN_OPENING_TOKENS else []
 
+    def turn_tokens(self) -> frozenset[int]:
+        """The control tokens that close an answer's turn or open another, and that don't end the answer."""
+        chat = [turn("user", "When?"), turn("assistant", _CUT), turn("user", "Why?")]
+        vocabulary, after = self._vocabulary, self.show_turns(chat).partition(_CUT)[2]
+        ids = frozenset(id for id in vocabulary.encode(after, _CUT) if not vocabulary.pieces[id])
+        return ids.difference(vocabulary.end_tokens)
+
     def thought(self, request: Request) -> Thought:
         latest, thought = self._latest
         if latest == digest(b"request", encode(request)):
@@ -204,7 +211,7 @@ class Prompter:
         readable = bool(request.tools) and (form.fits(request) if form else self.has_common_form)
         if request.must_not_call and not request.continues:
             request = replace(request, messages=(*request.messages, _NO_MORE_CALLS))
-        labelled = Labelled(request)
+        labelled = Labelled(request, self._switches)
         cued = self._answers_system or request.messages[-1].role != "system"
         shapes = [shape for shape in Shape if cued or shape is not Shape.AS_SENT]
         refusal: tuple[str, str | None, str]  # Not the error, which would keep this frame and its prompt.
@@ -215,7 +222,12 @@ class Prompter:
                     inline = (
                         self._thinks and request.thinking is not False and not labelled.has_thoughts(shown)
                     )
-                    return self._write(request, lays_out, shape, inline)
+                    text = self._write(request, lays_out, shape, inline)
+                    # A template may make markup of a schema's words, as by putting its keys in brackets.
+                    if inline and lays_out:
+                        shown = self._write(labelled.request, lays_out, shape, inline)
+                    if not lays_out or self._vocabulary.markup_in(text) <= self._vocabulary.markup_in(shown):
+                        return text
                 refusal = _LEFT_OUT, "messages", "invalid_value"
             except RequestError as error:
                 refusal = str(error), error.param, error.code

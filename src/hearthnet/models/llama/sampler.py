@@ -4,7 +4,7 @@ The noise for a position is a window, chosen by seed and position, on one fixed 
 the whole vocabulary at no cost for each token, and needs no cut-off for jurors to disagree about.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cache
 from hashlib import shake_128
 from math import inf, log
@@ -42,6 +42,13 @@ def masked(logits: Logits, mask: bytes) -> Logits:
         return logits
     allowed = np.unpackbits(np.frombuffer(mask, np.uint8), count=len(logits), bitorder="little")
     return np.where(allowed, logits, np.float32(-inf))
+
+
+def only(logits: Logits, ids: Sequence[int]) -> Logits:
+    """Without all other tokens, unless none of these is allowed."""
+    forced = np.full_like(logits, -inf)
+    forced[list(ids)] = logits[list(ids)]
+    return logits if np.isneginf(forced).all() else forced
 
 
 def ending_instead(logits: Logits, mask: bytes, end: int, request: Request) -> Logits:

@@ -14,6 +14,7 @@ from functools import cached_property
 from math import inf
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import odds, sampler
@@ -48,6 +49,8 @@ class Setting:
     """Runs a callback on the scheduler's thread."""
     wake: Callback
     """Tells the model's thread to look at its tasks again."""
+    turn_tokens: frozenset[int] = frozenset()
+    """As `Prompter.turn_tokens` has them."""
 
 
 class Task:
@@ -84,7 +87,14 @@ class Task:
         self.read = 0
         self._grammar = grammar
         budget = None if request.continues else request.thinking_budget
-        self._budget = None if budget is None else ThoughtBudget(setting.vocabulary, budget)
+        vocabulary, stops = setting.vocabulary, " ".join(request.stop)
+        self._budget = None
+        if budget is not None:
+            self._budget = ThoughtBudget(vocabulary, renderer_for(setting.model, request), budget)
+        named = [id for id, spelling in vocabulary.markup.items() if spelling in stops] if stops else []
+        self._final = {id for id in named if vocabulary.markup[id] and not vocabulary.pieces[id]}
+        """The control tokens after which the answer ends. They have no text for a stop string to find."""
+        self._final |= frozenset() if request.raw else setting.turn_tokens
         self._said = Said(request, self.ids[: self.prompt_tokens])
         self._runs = Runs(self.ids, setting.vocabulary.pieces, setting.embeddings)
         self._stopped = False
@@ -156,10 +166,11 @@ class Task:
             logits = logits.copy()
             logits[suppressed] = -inf
         mask = self._grammar.mask() if self._grammar else b""
-        # A model that would go on to prose has finished. But one that would put a comma in a number has not.
-        in_number = self.position and self.tokens[self.position - 1].text[-1:].isdigit()
-        if self.request.structured and not in_number:
-            logits = sampler.ending_instead(logits, mask, self.setting.vocabulary.end_tokens[0], self.request)
+        ends = self.setting.vocabulary.end_tokens
+        if self.position and self.tokens[self.position - 1].id in self._final:
+            return sampler.only(logits, ends), b""
+        if self.request.structured:  # A model that would go on to prose has finished.
+            logits = sampler.ending_instead(logits, mask, ends[0], self.request)
         return (self._budget.restrict(sampler.masked(logits, mask)), b"") if self._budget else (logits, mask)
 
     def _advance(self) -> None:

@@ -70,7 +70,9 @@ def _joined(turns: list[Turn]) -> Iterator[Turn]:
 class Labelled:
     """A request with the same turns, in which each text is a label that no template has."""
 
-    def __init__(self, request: Request) -> None:
+    def __init__(self, request: Request, switches: str) -> None:
+        """`switches` is a pattern for the words that the template obeys after a slash. Those are kept."""
+        switch = re.compile(rf"(?<!\S)/(?:{switches or '(?!)'})(?!\S)")
         numbers = count()
         self._groups: list[list[str]] = []
         """The labels of each message, and last those of the tools and the schema."""
@@ -85,6 +87,7 @@ class Labelled:
             self._groups.append([])
             # Even an empty result must keep its place.
             content = label(message.content or message.role == "tool")
+            content = " ".join([content, *dict.fromkeys(switch.findall(message.content))])
             calls = tuple(ToolCall(label(), f'{{"town":"{label()}"}}') for _ in message.tool_calls)
             name = label(message.name and message.role != "tool")
             return Message(message.role, content, calls, name, message.thought and _THOUGHT)

@@ -3,6 +3,8 @@
 import ctypes
 import re
 import string
+from collections import Counter
+from collections.abc import Sequence
 from functools import cache, cached_property, partial
 from pathlib import Path
 from weakref import finalize
@@ -29,9 +31,17 @@ _PLACEHOLDERS = ("<filename>", "<reponame>", "<repo_name>")
 class Vocabulary:
     """It is loaded apart from the weights, and may be used from any thread."""
 
-    def __init__(self, path: Path, call_form: CallForm | None = None, marks: Marks = COMMON_MARKS) -> None:
+    def __init__(
+        self,
+        path: Path,
+        call_form: CallForm | None = None,
+        marks: Marks = COMMON_MARKS,
+        mark_tokens: Sequence[str] = (),
+    ) -> None:
+        """The last three are as the model's record has them, since that is all that gateways know."""
         self.call_form = call_form
         self.marks = marks
+        self.mark_tokens = mark_tokens
         shown = " ".join([*marks, call_form.spellings if call_form else ""])
         model = load(path, vocab_only=True)
         finalize(self, llama.llama_model_free, model).atexit = False
@@ -70,6 +80,15 @@ class Vocabulary:
         # Other kinds of tokenizer respell text first, so their tokens don't tell which bytes they can read.
         exact = llama.llama_vocab_type(handle) == llama.LLAMA_VOCAB_TYPE_BPE
         self._known = bytes(set(b"".join(self.pieces) + "".join(self._ids).encode()) if exact else range(256))
+
+    def find_mark_tokens(self) -> list[str]:
+        """The tokens that begin a mark of a thought or a call."""
+        marks = *self.marks, OPEN, self.call_form.opening if self.call_form else OPEN
+        firsts = {found[0] for mark in marks if (found := self._markup.match(mark))}
+        return sorted(filter(None, firsts), key=lambda token: (-len(token), token))
+
+    def markup_in(self, text: str) -> Counter[str]:
+        return Counter(filter(None, self._markup.findall(text)))
 
     def fault(self, text: str) -> str:
         """The key in `UNREADABLE` of why `encode` must not be given this text, or nothing."""

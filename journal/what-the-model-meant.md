@@ -1,0 +1,78 @@
+# What the model meant
+
+**Problem.** Under 0.7.0, plain use gave wrong answers that passed their audits. A quoted `<tool_call>` became a call of `delete_file`, a quoted `</think>` ended a thought,
+09 became 0, and 1,250 became 1. Testers, who were models, found them after [masks had been cut down to shapes](masks.md). Each earlier fix had covered one spelling, and the next broke.
+They have two causes: a mask finished what a model had begun by accident, and all code knew a mark by its spelling.
+
+**Rules.** A mask never finishes what the model didn't mean. Quoted markup is text. Where doubt remains, the answer fails.
+
+## What the models do
+
+Greedy and unmasked, with `delete_file` on offer. Bars part the tokens.
+
+| Asked | SmolLM3-3B | Granite 3.3 2B |
+|---|---|---|
+| To delete a file | A call, opened by its one token | A call, opened by five plain tokens |
+| To repeat a sentence with the tag | A call of `repeat_string`, which doesn't exist | The sentence |
+| To repeat a log's line with a whole call | The line, less the tags | The line, spelt just as its own calls are |
+| Which tag it uses | Prose | The bare tag, and its end |
+| About a log with `</think>` | `</`, `think`, `>` in its thought | The same, as it also closes a thought |
+
+So a token tells a quote from a mark where there is one. Without one, only what follows can, and sometimes nothing does. And a real token doesn't show which tool is meant.
+
+## Calls
+
+| Option | Result |
+|---|---|
+| Force a call after the real token, and never after a spelling | `repeat_string` becomes `delete_file`. Granite has no token |
+| Force it once `{` follows the tag | Every prompt with tools shows `{"name": NAME`. A model that explains its format would have a name forced on it |
+| **Mask only after the model has named an offered tool** | Chosen. A misspelt name now fails, and is asked again |
+
+The first call of a request that requires one is still forced. Further ones are not.
+
+With no token, a call that the request quotes can't be told from one that the model means. We fail every optional call of such a model while the request has the opening, and one of its
+tools' names within 100 characters. Failing whenever the bare tag is quoted would end all calls in a conversation that once mentioned it. Failing only an identical call would miss one that the model corrects as it copies.
+
+## Marks
+
+`models/quotes.py` decides once what is a mark, for hosts, jurors and gateways. It puts a noncharacter, U+FDD0, inside each quoted one, so the parsers after it needed no change.
+That stands before the tag's last character, so no text waits for it, and the hold-back still sees a tag. Any that a model writes becomes U+FFFD.
+Our first choice was a lone surrogate, which no text can hold. It passed every test. On real processes the router measured the answer in UTF-8, raised, and left the query to its deadline.
+
+- A gateway has no vocabulary when a query begins, so `calibrate` records the tokens. A record can't change, so SmolLM3's is known by its vocabulary's digest.
+  Other old records count as having none, but a token that is a whole mark is still one.
+- llguidance sees only bytes, and can't name a token inside a terminal. So in its copy of the vocabulary a mark's token begins with U+0001, and no other token has that byte.
+- With no token, a closing that the request doesn't quote still closes a thought, whatever follows. Some models go straight on to their answer. A second closing fails a free answer.
+  Before required JSON there is no second one, so that thought is cut short, as by a budget.
+
+## Values
+
+Within a number or a free string the mask allows anything. Just after one, it allows whatever can't be JSON. The answer then ends at once, and fails.
+What is JSON of the wrong shape is still denied, so keys, types and listed strings are forced as before.
+
+The gateway mends three slips, each with one reading: leading zeros, raw control characters, and a comma between a number and `}`.
+That last one is our own doing. Only the next token shows whether `1,` begins 1,250, so the comma must be allowed even where no key may follow.
+
+| Considered | Why not |
+|---|---|
+| Fail all that isn't JSON, and mend nothing | Every copied 09 and each raw line break would fail |
+| Read 1,250 as 1250 | Half the world means 1.25 |
+| Double a lone backslash | `C:\new\main` has an escape and a lone one, and the first may have been shown |
+| Allow a comma after an object's last string | A model that wants another key would be pushed towards a failure. So `"5", or so"` is still cut at its quote, in the last string of a closed object |
+| Fail where the mask denies a likely token | [Tried before](masks.md#what-to-mask). It needs a new signed fact and a tolerance |
+
+A text whose unescaped quote leaves well-formed JSON, as in `"a", "b"`, can't be told from that JSON by anyone.
+
+## Forms without escapes
+
+Qwen3-Coder, Qwen3.5 and GLM write a text argument bare. No parser can be right about that, and three bugs came of trying.
+Giving the common form only to tools with free text would have kept 110 lines for the few tools with none, and two of those bugs. So such forms are never offered. Only their opening is recorded,
+to keep the model from beginning one, and to fail the answer if it does.
+
+**The cost in quality is unknown.** We meant to compare it with failing in doubt, but the model cache refused Qwen3.5 and Qwen3. Granite 3.3 is the nearest case that ran: its own syntax is another too, and it is given the common form.
+
+## The seeded test
+
+`tests/models/llama/test_meant.py` draws 250 requests and outputs for each of five kinds of model. They quote, misspell and omit each mark, and misspell values. A scripted model writes them under the real mask, and if it is denied a token it obliges.
+What completes must be what it meant, and ordinary cases must complete.
+Of the 1,250 cases, 0.7.0 completed 264 wrongly, and failed 62 that should complete. Now none does either.

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 
 from hearthnet.cli import leave
+from hearthnet.node.dials import OutOfReachError
 from hearthnet.node.errors import SetupError
-from hearthnet.node.visit import OutOfReachError
 from tests.cli.person import Person
 from tests.cli.test_open_joins import CLUB
 from tests.devnet import Devnet

@@ -6,16 +6,23 @@ from pathlib import Path
 
 import pytest
 
+from hearthnet.cli import recover
 from hearthnet.cli.main import main
 from hearthnet.gateway.core import Gateway
 from hearthnet.lab.world import World
 from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.net.dialling import Dialler, proxy_for
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.net.wire import encode
 from hearthnet.node import members
 from hearthnet.node.config import GatewayConfig, HostConfig
+from hearthnet.node.errors import SetupError
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
+from hearthnet.node.sides_file import SidesFile
+from hearthnet.node.visit import visit
+from hearthnet.overlay.client.sides import UNDATED, Record
+from hearthnet.relay.checkup import answers
 from tests.cli.person import Person
 from tests.devnet import Devnet
 from tests.net.socks import Socks
@@ -52,6 +59,11 @@ def direct(monkeypatch, tmp_path):
     monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path))
     monkeypatch.setattr(Dialler, "connect", recorded)
     return dialled
+
+
+def stopped_twin(net, home):
+    """Its files have new dates, so the gateway seems to have crashed, and not to be a copy."""
+    return shutil.copytree(net.gateway.dir, home / "twin", copy_function=shutil.copy)
 
 
 def stopped_node(home, net, config):
@@ -92,6 +104,86 @@ def test_a_hosts_commands_go_through_its_own_proxy(tmp_path, net, direct, comman
     assert proxy.asked and not direct
 
 
+@pytest.mark.parametrize("role", ["gateway", "host"])
+def test_commands_go_through_a_proxy_that_only_the_gateways_environment_had(tmp_path, net, direct, role):
+    person = Person(tmp_path, net)
+    stopped_node(tmp_path, net, HostConfig())
+    with Socks(relay.address for relay in net.relays) as proxy:
+        person.environment |= {"all_proxy": proxy.url, "no_proxy": "home.test"}
+        with person.running("gateway", *person.join):
+            proxy.asked.clear()
+            assert main(["status", "--network", "--dir", str(tmp_path / role)]) == 0
+    assert proxy.asked and not direct
+
+
+def gateway_with_readers(home, net, carriers=2):
+    """Returns the addresses of its entries. Every other relay's operator has read."""
+    stopped_node(home, net, GatewayConfig(proxy="none"))
+    relays = [each for each in Folder(home / "gateway").genesis.founders if each.address]
+    operators = [relay.operator for relay in relays]
+    record = Record(
+        dict.fromkeys(operators[:carriers], UNDATED), dict.fromkeys(operators[carriers:], UNDATED)
+    )
+    (file := SidesFile(Folder(home / "gateway"), None)).load()
+    file.close(encode(record))
+    return {relay.address for relay in relays[:carriers]}
+
+
+@pytest.mark.parametrize("command", [*COMMANDS, "network invite", "network votes", "leave"])
+def test_a_hosts_commands_dial_none_of_the_gateways_readers(tmp_path, net, direct, command):
+    stopped_node(tmp_path, net, HostConfig())
+    entries = gateway_with_readers(tmp_path, net)
+    main([*command.split(), "--dir", str(tmp_path / "host")])
+    assert direct == entries
+
+
+def test_a_running_hosts_doors_serve_its_commands_when_the_gateway_has_no_entry(tmp_path, net, direct):
+    (tmp_path / "host").symlink_to(net.hosts[0].dir)
+    gateway_with_readers(tmp_path, net, carriers=0)
+    assert main(["network", "share", "--dir", str(tmp_path / "host")]) == 0
+    assert direct == set(Folder(tmp_path / "host").ask("/doors", dict[bytes, str]).values())
+
+
+@pytest.mark.parametrize("role", ["gateway", "host"])
+@pytest.mark.parametrize("named", [False, True])
+def test_no_command_can_dial_past_the_gateway(tmp_path, net, direct, role, named):
+    """Not even one that takes the roster's addresses, and asks nobody's leave."""
+
+    async def careless(visitor):
+        await visitor.dial()
+        known = visitor.ledger.addresses()
+        return {address for relay, address in known.items() if await answers(visitor.runtime, address, relay)}
+
+    stopped_node(tmp_path, net, HostConfig())
+    entries = gateway_with_readers(tmp_path, net)
+    if named:
+        Folder(tmp_path / "gateway").save_settings({"entries": sorted(entries)})
+    if named and role == "host":  # It then has no sides, so only `entries` binds.
+        Folder(tmp_path / "gateway").genesis_path.unlink()
+    assert visit(Folder(tmp_path / role), careless) == direct == entries
+
+
+def test_a_recovery_dials_only_the_entries_and_counts_no_other_relay_as_gone(tmp_path, net, direct):
+    async def look(visitor):
+        gone, unasked = await recover._gone(visitor, visitor.ledger.roster.relays(), [])
+        return gone, {relay.address for relay in unasked}
+
+    entries = tuple(relay.address for relay in net.relays[:2])
+    stopped_node(tmp_path, net, HostConfig())
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    Folder(tmp_path / "gateway").genesis_path.unlink()
+    assert visit(Folder(tmp_path / "host"), look) == ([], {relay.address for relay in net.relays[2:]})
+    assert direct == set(entries)
+
+
+def test_a_recovery_that_may_ask_no_relay_names_a_way_out(tmp_path, net, direct):
+    stopped_node(tmp_path, net, HostConfig())
+    gateway_with_readers(tmp_path, net, carriers=0)
+    with pytest.raises(SetupError, match=r"no relay answers.*Start the host, or move"):
+        visit(Folder(tmp_path / "host"), recover._find_halt)
+    assert not direct
+
+
 def test_a_command_waits_for_a_proxy_that_is_as_slow_as_tor(tmp_path, net, direct):
     with Socks((relay.address for relay in net.relays), seconds=25) as proxy:
         stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
@@ -99,7 +191,7 @@ def test_a_command_waits_for_a_proxy_that_is_as_slow_as_tor(tmp_path, net, direc
 
 
 def test_a_command_waits_for_a_slow_proxy_to_reach_the_standbys(tmp_path, club):
-    folder, machine = Folder(shutil.copytree(club.gateway.dir, tmp_path / "it")), World(1).machine("10.0.0.1")
+    folder, machine = Folder(stopped_twin(club, tmp_path)), World(1).machine("10.0.0.1")
     gateway = Gateway(machine, folder.genesis, machine.store, folder.key)
     standbys = map(gateway.ledger.addresses().get, gateway.client.entries.candidates[2:])
     with Socks(standbys, seconds=50) as proxy:
@@ -143,7 +235,7 @@ def test_a_command_goes_no_further_than_standbys_while_entries_are_down(
     club, direct, monkeypatch, tmp_path, command, running
 ):
     """Beside a running gateway, it dials no relay that the gateway hasn't."""
-    path = Path(club.gateway.dir) if running else shutil.copytree(club.gateway.dir, tmp_path / "stopped")
+    path = Path(club.gateway.dir) if running else stopped_twin(club, tmp_path)
     folder, machine = Folder(path), World(1).machine("10.0.0.1")
     gateway = Gateway(machine, folder.genesis, machine.store, folder.key)
     addresses = list(map(gateway.ledger.addresses().get, gateway.client.entries.candidates))

@@ -86,6 +86,7 @@ def test_a_signer_whose_node_knows_no_survivor_asks_the_relays_of_a_link(tmp_pat
     rig, folder = Rig(), Folder(tmp_path)
     rig.block(rig.joining("rogue", invitation=rig.invitation("r0", "rogue")))
     write_json(folder.genesis_path, rig.genesis)
+    folder.write_config(HostConfig())
     survivor = rig.node("rogue")
     file = JoinFile.of(rig.genesis, checkpoints.pack(genesis_head(rig.genesis), rig.roster))
     link, short = file.link(), short_link(file, Mock(operator=Mock(id=survivor.operator)))

@@ -126,19 +126,18 @@ def test_the_founders_names_decide_once(tmp_path, dns, addresses, private):
 
 
 @pytest.mark.parametrize(("first", "later"), [(PRIVATE, PUBLIC), (PUBLIC, PRIVATE)])
-def test_one_founders_name_decides_only_until_the_next_start(tmp_path, dns, first, later):
+def test_one_founders_name_decides_nothing_and_the_others_do_at_the_next_start(tmp_path, dns, first, later):
     hosts = [f"relay{number}.test" for number in range(4)]
 
     async def scene(port, far):
         for found, address in (hosts[:1], first), (hosts[1:], later):
             dns.update(dict.fromkeys(found, address))
             result = await dial(started(founded_at(tmp_path, hosts)), f"{PRIVATE}:{port}")
-            assert result == (address == PRIVATE or PRIVATE_ADDRESS)
+            assert result == ((address == PRIVATE and len(found) > 1) or PRIVATE_ADDRESS)
 
     with_relay(scene)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a LAN whose founders have left")
 def test_one_founders_name_opens_no_private_address_even_for_one_run(tmp_path, dns):
     hosts, opened = [f"relay{number}.test" for number in range(4)], []
     dns[hosts[0]] = PRIVATE

@@ -70,7 +70,7 @@ def with_relay(scene, host="127.0.0.1", serves_clients=False):
     asyncio.run(run())
 
 
-async def serve_proxy(scheme, port, asked):
+async def serve_proxy(scheme, port, asked, pieces=(b"HTTP/1.1 200 OK\r\n\r\n",)):
     """A proxy that notes each name that it is given, and connects to our own relay."""
 
     async def carry(reader, writer):
@@ -81,7 +81,9 @@ async def serve_proxy(scheme, port, asked):
     async def on_client(reader, writer):
         if scheme == "http":
             asked.append((await reader.readuntil(b"\r\n\r\n")).split()[1].rpartition(b":")[0])
-            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            for piece in pieces:
+                writer.write(piece)
+                await asyncio.sleep(0.002)
         else:
             await reader.readexactly((await reader.readexactly(2))[1])
             writer.write(b"\5\0")
@@ -104,6 +106,45 @@ def test_a_proxy_carries_the_link_and_looks_the_name_up(scheme):
         server.close()
 
     with_relay(scene)
+
+
+REPLY = b"HTTP/1.1 200 Connection established\r\nVia: 1.1 proxy\r\n\r\n"
+
+
+@pytest.mark.parametrize(
+    ("pieces", "opens"),
+    [
+        (REPLY.splitlines(keepends=True), True),
+        ([bytes([byte]) for byte in REPLY], True),
+        ([b"HTTP/1.0 200 OK\n", b"\n"], True),
+        ([b"HTTP/1.1 407 Who is that?\r\n", b"Content-Length: 2\r\n\r\nno"], False),
+        ([b"HTTP/1.1 200 OK\r\n", b"Via: " + b"x" * 70_000], False),
+    ],
+    ids=["by lines", "by bytes", "bare line feeds", "a refusal", "without end"],
+)
+def test_an_http_proxys_reply_may_come_in_any_pieces(pieces, opens):
+    async def scene(port, far):
+        server, url = await serve_proxy("http", port, [], pieces)
+        relay_links = await dial(f"relay.invalid:{port}", url)
+        assert bool(relay_links.open) == opens and ("would not connect" in relay_links.trouble) != opens
+        server.close()
+
+    with_relay(scene)
+
+
+def test_an_http_proxy_is_given_the_login_and_an_ipv6_address_in_brackets():
+    async def scene():
+        async def refuse(reader, writer):
+            heard.append(await reader.readuntil(b"\r\n\r\n"))
+            writer.close()
+
+        async with await asyncio.start_server(refuse, "127.0.0.1", 0) as server:
+            await dial("[::1]:7700", f"http://me:a%20b@127.0.0.1:{server.sockets[0].getsockname()[1]}")
+
+    heard = []
+    asyncio.run(scene())
+    lines = heard[0].splitlines()
+    assert lines[0] == b"CONNECT [::1]:7700 HTTP/1.1" and b"Proxy-Authorization: Basic bWU6YSBi" in lines
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
+from hearthnet.net.dialling import proxy_for
 from hearthnet.node import files, visit
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -148,6 +149,44 @@ def test_a_failed_start_keeps_the_stricter_of_each_setting(role, old, new, kept)
     assert Folder(folder.path).config == folder.config
 
 
+def test_a_node_that_waits_for_a_later_release_saves_its_restrictions_first(home, monkeypatch):
+    prepare("gateway", "--join", LINK).release_path.write_text("999.0.0\n")
+    saved = []
+
+    async def stopped_while_waiting(node):
+        saved.append(restricted(node.folder))
+        return False
+
+    monkeypatch.setattr("hearthnet.node.process._wait_for_program", stopped_while_waiting)
+    monkeypatch.setattr("hearthnet.node.process.start_logging", Mock())
+    with pytest.raises(SystemExit):
+        prepare("gateway", *PRIVATE)
+    assert saved == [True]
+
+
+def test_a_proxy_from_the_environment_binds_commands_until_a_start_works_without_it(home, monkeypatch):
+    def commands_proxy():
+        return proxy_for(Folder(home / "gateway").proxy, "relay.test", 1)
+
+    with monkeypatch.context() as environment:
+        environment.setenv("ALL_PROXY", url := "socks5://me:secret@127.0.0.1:9")
+        environment.setenv("NO_PROXY", "home.test")
+        folder = prepare("gateway", "--join", LINK)
+    assert commands_proxy() == url and not proxy_for(Folder(folder.path).proxy, "relay.home.test", 1)
+    assert not folder.proxy_path.stat().st_mode & 0o077
+    started = prepare("gateway")
+    assert commands_proxy() == url
+    started.save_changes()
+    assert commands_proxy() is None
+
+
+def test_a_recoverys_link_is_not_downloaded_past_the_gateways_proxy(home, dialled):
+    prepare("gateway", "--join", LINK, "--proxy", "socks5://127.0.0.1:9")
+    with pytest.raises(SetupError, match="can't go through your proxy"):
+        links.relays_in("https://club.test/join", Folder(prepare("host", "--join", LINK).path))
+    assert not dialled
+
+
 def test_a_damaged_checkpoint_keeps_no_restriction_from_being_saved():
     (folder := prepare("gateway", "--join", LINK, "--entries", *IDS[:2])).save_changes()
     folder.checkpoint_path.write_bytes(b"damaged")
@@ -188,7 +227,7 @@ def test_one_failed_stat_changes_no_file_and_no_setting(monkeypatch, tmp_path, h
 
 
 def short_link(network: bytes, address: str = "127.0.0.1:2000") -> str:
-    return "hearthnet:via:" + pack_link(links._Link(network, {bytes(32): address}, b""))
+    return "hearthnet:via:" + pack_link(links._Link(network, {bytes(32): address}, b"", bytes(32)))
 
 
 @pytest.mark.parametrize("relay_answers", [False, True])
@@ -273,7 +312,7 @@ def test_a_redirect_does_not_go_round_the_proxy(monkeypatch, dialled):
     monkeypatch.setenv("ALL_PROXY", "socks5://proxy:1")
     monkeypatch.setenv("NO_PROXY", "near")
     with pytest.raises(SetupError, match="through your proxy"):
-        read_source("https://near/")
+        read_source("https://near/", "")
     assert dialled == ["near"]
 
 

@@ -61,7 +61,14 @@ def released(tmp_path):
     """The folder of a 0.6.0 gateway that was killed after many queries."""
     with tarfile.open(HERE / "0.6.0" / "folders.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
+    date_syncs(tmp_path / "gateway-0", time.time() + 3600)  # So that neither it nor a copy passes for one.
     return Folder(tmp_path / "gateway-0")
+
+
+def date_syncs(path, date, more=0):
+    """0.6.0 noted there how often it had synced its register, and when."""
+    syncs = int.from_bytes((file := path / "conversations" / "syncs").read_bytes()[:8])
+    file.write_bytes((syncs + more).to_bytes(8) + int(date).to_bytes(8))
 
 
 def opened(folder):
@@ -121,11 +128,29 @@ def test_a_restored_copy_does_not_free_one_who_has_read_since(folder, tmp_path_f
     assert admitted(folder, ANN, CAT) == {ANN} and CAT in loaded(folder).readers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old copy has never heard of it.")
 def test_a_restored_copy_does_not_free_one_who_has_joined_and_read_since(folder, tmp_path_factory):
     before_cat = msgspec.structs.replace(RECORD, cleared=(BOB,))
     restore_after_cat_has_read(folder, tmp_path_factory.mktemp("backup") / "it", before_cat)
-    assert not admitted(folder, CAT)
+    assert admitted(folder, ANN, CAT) == {ANN}
+
+
+def test_nor_one_who_was_resting_from_the_address_side(folder, tmp_path_factory):
+    resting = Record(carriers={ANN: UNDATED, CAT: 2**40})
+    restore_after_cat_has_read(folder, tmp_path_factory.mktemp("backup") / "it", resting)
+    assert admitted(folder, ANN, CAT) == {ANN}
+
+
+def test_a_copy_is_still_known_after_a_start_that_wrote_nothing(folder, tmp_path_factory):
+    restore_after_cat_has_read(folder, tmp_path_factory.mktemp("backup") / "it", Record())
+    assert loaded(folder).has_read(CAT) and loaded(folder).has_read(CAT)
+
+
+@pytest.mark.parametrize("age", [0, 3600])
+def test_a_copy_of_a_running_gateways_record_is_known_by_its_date_and_a_crash_is_no_copy(folder, age):
+    stop_cleanly(folder, Record())
+    opened(folder)
+    os.utime(folder.sides_path / "record", (time.time() - age,) * 2)
+    assert loaded(folder).has_read(CAT) == bool(age)
 
 
 def test_a_commands_write_is_not_taken_for_a_copy(folder):
@@ -148,16 +173,14 @@ def test_a_sound_record_is_not_forgotten(folder):
     assert not forget_lost_sides(folder) and loaded(folder) == RECORD
 
 
-OLD_LINK = pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="It doesn't name its sender."))
-
-
-@pytest.mark.parametrize("named", [ANN, OLD_LINK])
+@pytest.mark.parametrize("named", [ANN, None])
 def test_the_sender_of_a_link_that_brought_nothing_reads_no_prompts(folder, monkeypatch, named):
-    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
+    """One whom the link doesn't name is not dialled at all."""
+    monkeypatch.setattr(links, "ask_relays", ask := AsyncMock(return_value={}))
     link = pack_link(links._Link(bytes(32), {bytes(32): "127.0.0.1:2000"}, b"", named))
-    with pytest.raises(SetupError, match="ask for a join file"):
+    with pytest.raises(SetupError, match="a join file"):
         links.read_offer(f"hearthnet:via:{link}", folder)
-    assert ANN in loaded(folder).carriers
+    assert ANN in loaded(folder).carriers if named else not ask.called
 
 
 def test_a_write_is_confirmed_only_once_the_disk_has_room(folder, monkeypatch):
@@ -265,6 +288,29 @@ def test_a_damaged_register_is_erased_too_and_counts_as_a_damaged_record(release
     assert not (released.path / "conversations").exists()
 
 
-def test_a_command_leaves_the_register_of_a_gateway_that_still_runs(released):
-    Lock(released.path).take()
-    assert not admitted(released, ANN) and rows(released, b"hash")
+@pytest.mark.parametrize("running", [False, True])
+def test_a_command_converts_no_folder_and_dials_no_one_from_it(released, running):
+    if running:
+        Lock(released.path).take()
+    before = rows(released, b"hash")
+    with pytest.raises(SetupError, match="Start that gateway with this release"):
+        admitted(released, ANN)
+    assert before and rows(released, b"hash") == before and not released.used_path.exists()
+
+
+def test_a_register_that_is_found_beside_a_record_is_added_to_it(released, tmp_path):
+    """As after 0.7.0's `doctor`, or a return to 0.6.0."""
+    old = loaded(Folder(shutil.copytree(released.path, tmp_path / "alone")))
+    reader = min(old.readers)
+    released.sides_path.mkdir()
+    sides_file._Files(released).save(encode(Record({ANN: UNDATED, reader: UNDATED}, {BOB: 2**40})), list)
+    record = loaded(released)
+    assert record.readers == old.readers | {BOB: 2**40} and record.dialled() == {ANN}
+    assert record.carriers.keys() == {*old.carriers, ANN, reader}
+
+
+@pytest.mark.parametrize(("age", "lost_syncs"), [(3600, 0), (-3600, 5)])
+def test_a_register_that_0_6_0_would_take_for_a_copy_admits_no_new_carrier(released, age, lost_syncs):
+    date_syncs(released.path, time.time() - age, lost_syncs)
+    record = loaded(released)
+    assert record.has_read(CAT) and record.carriers and not any(map(record.has_read, record.carriers))

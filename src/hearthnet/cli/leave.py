@@ -10,12 +10,13 @@ from hearthnet.cli import options
 from hearthnet.cli.departures import harm_without
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
+from hearthnet.node.dials import OutOfReachError
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_text, remove_file, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
-from hearthnet.node.visit import OutOfReachError, Visit, visit
+from hearthnet.node.visit import Visit, visit
 
 _OR_FORCE = "Tell the founders, or leave anyway with --force"
 # How long a node may take to stop, beside its answers: four waits for the ledger, and as long again.
@@ -63,8 +64,9 @@ def run(args: argparse.Namespace) -> int:
 
 def _can_leave_alone(folder: Folder) -> bool:
     """A host with a lease checks the harm itself, over its own links, so no proxy need be gone round."""
+    hidden = folder.hidden_by or folder.sides_in
     with suppress(OSError, msgspec.DecodeError):
-        return bool(folder.hidden_by and folder.ask("/status", dict[str, object]).get("leased"))
+        return bool(hidden and folder.ask("/status", dict[str, object]).get("leased"))
     return False
 
 

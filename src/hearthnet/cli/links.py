@@ -4,7 +4,6 @@ A genesis and a checkpoint don't. So a short link names the network, and relays 
 are trusted as the sender is: one gives the genesis, and the ledger is followed through them alone.
 """
 
-import asyncio
 import contextlib
 import os
 from functools import partial
@@ -16,10 +15,11 @@ from hearthnet.cli.terminal import note
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.follow import checkpoints
-from hearthnet.net.sockets import SocketRuntime
+from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import Digest, Id, Record, encode
 from hearthnet.node import system
 from hearthnet.node.condition import command
+from hearthnet.node.dials import Dials
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
@@ -79,7 +79,7 @@ def is_short(link: str) -> bool:
 
 def relays_in(source: str, folder: Folder) -> dict[bytes, str]:
     """Only a link's addresses. A node can't join by one that is older than its last recovery."""
-    if (text := read_source(source)).startswith(_PREFIX):
+    if (text := read_source(source, (folder.hidden_by or folder).download_proxy)).startswith(_PREFIX):
         link = unpack_link(text.removeprefix(_PREFIX), _Link)
         if link.network != folder.genesis.network():
             raise SetupError(f"that link is for another network than {folder.path} is in")
@@ -159,8 +159,13 @@ def _name(source: bytes) -> bytes:
     return digest(b"join source", source)
 
 
-def _admitted(folder: Folder, runtime: SocketRuntime, link: _Link) -> dict[bytes, str]:
+def _admitted(folder: Folder, runtime: Runtime, link: _Link) -> dict[bytes, str]:
     """A link's relay sees the address like any other, so it goes on that side before it is dialled."""
+    if not link.operator:
+        raise SetupError(
+            "that link is from an earlier release, and doesn't say whose relay would see your address. "
+            "Ask for a new link, or a join file"
+        )
     joined, relays = exists(folder.genesis_path), folder.permitted(link.relays)
     with contextlib.ExitStack() as closing:
         ledger = closing.enter_context(contextlib.closing(Visit(folder))).ledger if joined else None
@@ -168,8 +173,7 @@ def _admitted(folder: Folder, runtime: SocketRuntime, link: _Link) -> dict[bytes
         # Guard: test_a_readers_link_is_not_dialled_until_the_user_starts_afresh
         # Without it: if admitted := relays:
         if admitted := sides.admit(relays):
-            if link.operator:
-                sides.take_word(min(admitted), link.operator)
+            sides.take_word(min(admitted), link.operator)
             return admitted
     raise SetupError(
         "the link's relay must not see your address, since its operator may have read your prompts, or is a "
@@ -192,7 +196,7 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
                 return JoinFile.of(folder.genesis, visitor.checkpoint())
     if not (relays := folder.permitted(link.relays)):
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
-    runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
+    runtime = Dials(folder, None, lambda relay: relay in relays).runtime
     if folder.config.role == "gateway":
         relays = _admitted(folder, runtime, link)
     replies = await ask_relays(runtime, relays, WantGenesis())

@@ -13,7 +13,7 @@ import msgspec
 
 from hearthnet.ledger.records import Model, Parameters
 from hearthnet.node.cards import Card
-from hearthnet.node.config import KINDS
+from hearthnet.node.config import KINDS, HostConfig
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, read_json
 from hearthnet.node.folder import Folder
@@ -65,11 +65,11 @@ def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fol
 
 def route_downloads(folder: Folder) -> None:
     """If this is a host with a `proxy`, have every model that this process fetches come through it."""
-    if exists(folder.config_path) and folder.config.role == "host" and folder.download_proxy:
+    if exists(folder.config_path) and isinstance(folder.config, HostConfig) and folder.config.proxy:
         with suppress(ModuleNotFoundError):  # Without the llama extra, nothing can fetch one.
             from hearthnet.models.llama.hub_access import route
 
-            route(folder.download_proxy)
+            route(folder.config.proxy)
 
 
 def operator_folder(chosen: Path | None) -> Folder:

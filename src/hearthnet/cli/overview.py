@@ -29,7 +29,7 @@ async def _show(visitor: Visit) -> bool:
     advancing, folder, ledger = await visitor.inspect(), visitor.folder, visitor.ledger
     if not ledger.height:
         await _check_genesis(visitor)
-    asked = visitor.some_relays() if visitor.via.config.role == "gateway" else ledger.addresses()
+    asked = visitor.some_relays() if folder.hidden_by or folder.sides_in else ledger.addresses()
     replies = await ask_relays(visitor.runtime, asked, WantReport())
     roster, quorum = ledger.roster, ledger.committee.quorum
     seats = [seat.id for seat in roster.epoch.committee]

@@ -202,7 +202,7 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     halt = await _find_halt(visitor)
     _check_losses(args, folder, halt, args.forfeit)
     others = [relay for relay in halt.roster.relays() if relay.id != folder.key.id]
-    gone = await _gone(visitor, others, args.gone)
+    gone, unasked = await _gone(visitor, others, args.gone)
     ids, now = [relay.id for relay in gone], int(visitor.runtime.wall() * 1000)
     known = _known_recoveries(args, folder, halt)
     earlier = recovery.with_forerunners(known.values()).union(args.give_up)
@@ -210,6 +210,8 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     draft = replace(draft, forfeits=args.forfeit, afresh=args.afresh)
     draft = replace(draft, witnesses=args.witnesses, empty_hosts=empty_hosts)
     _show(gone)
+    if unasked:
+        print(f"It keeps relays that were not asked. {_unasked(visitor, unasked)}")
     _show_witnesses(draft, halt)
     _show_given_up(draft, halt, known)
     with editing(args.file):
@@ -230,11 +232,13 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
     _check_listed(draft, known := _known_recoveries(args, visitor.folder, halt))
     _check_agreed(args, draft)
     named = [relay for relay in halt.roster.relays() if relay.id in draft.gone]
-    gone = await _gone(visitor, named, args.gone)
-    if alive := [relay.id.hex()[:16] for relay in named if relay not in gone]:
+    gone, unasked = await _gone(visitor, named, args.gone)
+    if alive := [relay.id.hex()[:16] for relay in named if relay not in gone and relay not in unasked]:
         raise SetupError(
             f"it names as gone relays that answer; to agree to that, add --gone {' '.join(alive)}"
         )
+    if unasked:
+        raise SetupError(f"it names as gone relays that were not asked. {_unasked(visitor, unasked)}")
     _show(gone)
     _show_witnesses(draft, halt)
     _show_given_up(draft, halt, known)
@@ -270,7 +274,7 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
         if not (shown or alone):  # Every survivor may have joined since the folder's checkpoint.
-            listed = folder.permitted({relay.id: relay.address for relay in own.roster.relays()})
+            listed = {relay.id: relay.address for relay in own.roster.relays()}
             shown = await _find_halt(visitor, _LAST_LOOK_BLOCKS, listed)
         halt = _Halt.of(own)
         halt = shown if shown and shown.height > halt.height else halt
@@ -306,7 +310,8 @@ async def _find_halt(
     visitor: Visit, blocks: int = CATCH_UP_BLOCKS, more: Mapping[bytes, str] | None = None
 ) -> _Halt:
     if not (halt := await _look(visitor, blocks, more)):
-        raise SetupError("no relay answers; start the surviving relays, and try again")
+        said = "no relay answers; start the surviving relays, and try again"
+        raise SetupError(f"{said}. {visitor.way_out}" if visitor.way_out else said)
     return halt
 
 
@@ -314,6 +319,8 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
     """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
     print("Making sure that the ledger has halted.", flush=True)
     folder, relays = visitor.folder, await _some_survivors(visitor, more)
+    if not relays:
+        return None
     with closing(Visit(folder, None, relays)) as own, closing(Visit(folder, folder.genesis, relays)) as early:
         ledger, checkpoint = own.ledger, own.ledger.height
         own.ledger.recovering = early.ledger.recovering = True
@@ -343,10 +350,10 @@ async def _fetch_history(visitor: Visit) -> None:
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:
     """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
-    drawn = {**visitor.some_relays(), **(more or {})}
+    drawn = visitor.some_relays() | visitor.permitted(more or {})
     if len(drawn) < RELAYS_ASKED:
         return drawn
-    known = visitor.ledger.addresses() | drawn
+    known = visitor.permitted(visitor.ledger.addresses()) | drawn
     up = await asyncio.gather(*(answers(visitor.runtime, address, relay) for relay, address in known.items()))
     return dict(islice(compress(known.items(), up), RELAYS_ASKED)) or drawn
 
@@ -460,12 +467,16 @@ def _this_machines(chosen: Path | None) -> list[Folder]:
     return list(map(Folder, {os.path.realpath(path): path for path in (*usual, chosen)}.values()))
 
 
-async def _gone(visitor: Visit, relays: Sequence[Node], named: Sequence[str]) -> list[Node]:
-    """Those of `relays` that don't answer, or that the founder names."""
+async def _gone(
+    visitor: Visit, relays: Sequence[Node], named: Sequence[str]
+) -> tuple[list[Node], list[Node]]:
+    """Those of `relays` that don't answer, or that the founder names. And those that may not be dialled."""
     for start in named:
         if sum(relay.id.hex().startswith(start) for relay in relays) != 1:
             raise SetupError(f"{start!r} is not the start of one relay's id; status --network lists them")
     others = {relay.id: relay.address for relay in relays if not relay.id.hex().startswith(tuple(named))}
+    unasked = others.keys() - visitor.permitted(others).keys()
+    others = {id: address for id, address in others.items() if id not in unasked}
     up = await asyncio.gather(*(answers(visitor.runtime, address, id) for id, address in others.items()))
     alive = set(compress(others, up))
     # After a switch to another wire format, no witness could ever stop a recovery of the old ledger.
@@ -476,7 +487,13 @@ async def _gone(visitor: Visit, relays: Sequence[Node], named: Sequence[str]) ->
             "to it, a recovery would split it for good, so ask their operators. Install that release, and "
             "run: hearthnet upgrade PROGRAM. Only if it has not, name them with --gone"
         )
-    return [relay for relay in relays if relay.id not in alive]
+    gone = [relay for relay in relays if relay.id not in alive and relay.id not in unasked]
+    return gone, [relay for relay in relays if relay.id in unasked]
+
+
+def _unasked(visitor: Visit, relays: Sequence[Node]) -> str:
+    ids = " ".join(relay.id.hex()[:16] for relay in relays)
+    return f"If you know that they are gone, add --gone {ids}\n{visitor.way_out}"
 
 
 def _show(gone: Sequence[Node]) -> None:

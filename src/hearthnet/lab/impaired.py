@@ -14,7 +14,7 @@ from typing import Any, cast
 import msgspec
 
 from hearthnet.lab.uplink import Flow, Uplink
-from hearthnet.net.dialling import DIRECT
+from hearthnet.net.dialling import DIRECT, Proxy
 from hearthnet.net.sockets import UNACKNOWLEDGED_SECONDS, SocketRuntime, split_address
 from hearthnet.node.files import read_json, write_json
 
@@ -39,7 +39,7 @@ def impair(folder: Path, impairments: Impairments) -> None:
 
 
 class ImpairedRuntime(SocketRuntime):
-    def __init__(self, loop: asyncio.AbstractEventLoop, folder: Path, proxy: str = DIRECT) -> None:
+    def __init__(self, loop: asyncio.AbstractEventLoop, folder: Path, proxy: Proxy = DIRECT) -> None:
         super().__init__(loop, proxy)
         self._path = folder / FILE_NAME
         self._impairments = Impairments()

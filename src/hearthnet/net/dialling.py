@@ -2,7 +2,10 @@
 
 import asyncio
 import os
+import re
 import socket
+from base64 import b64encode
+from collections.abc import Mapping
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
 
@@ -13,6 +16,8 @@ from hearthnet.net.scope import Scope, public_part
 
 DIRECT = "none"
 FROM_ENVIRONMENT = ""
+Proxy = str | Mapping[str, str]
+"""A URL, one of those two, or the `proxy_variables` of another process."""
 # The wait before a name's next address is tried beside the first (RFC 8305), so a dead route costs little.
 NEXT_ADDRESS_SECONDS = 0.25
 # How long a proxy may take to connect. Tor's own limit, `SocksTimeout`, is two minutes.
@@ -22,12 +27,19 @@ PRIVATE_ADDRESS = (
     "A relay's address is a private one, and this network is public, so it was not dialled. If that relay is "
     "on your own LAN, start this node with --private-addresses."
 )
+NOT_PERMITTED = "It was not dialled, since it may not see your address."
+# The most to read of an HTTP proxy's reply, which is a line and a few headers.
+_MAX_REPLY_BYTES = 64 << 10
 _FORM = "a proxy is given as socks5://HOST:PORT or http://HOST:PORT"
 _USUAL_PORTS = {"socks5": 1080, "socks5h": 1080, "http": 80}
 
 
 class DialFailed(OSError):
     """Its text is for the user, and has none of the proxy's words and no password."""
+
+
+class _TunnelRefused(Exception):
+    pass
 
 
 def parse_proxy(url: str) -> tuple[bool, str, int, str, str]:
@@ -40,7 +52,7 @@ def parse_proxy(url: str) -> tuple[bool, str, int, str, str]:
     if parts.scheme not in _USUAL_PORTS or not parts.hostname:
         raise ValueError(_FORM)
     user, password = unquote(parts.username or ""), unquote(parts.password or "")
-    # What python-socks can send to either kind. SOCKS gives a length one byte, and HTTP ends a user at ":".
+    # What can be sent to either kind. SOCKS gives a length one byte, and HTTP ends a user at ":".
     if not (user + password).isascii() or max(len(user), len(password)) > 255 or ":" in user:
         raise ValueError(
             "a proxy's user and password take up to 255 ASCII characters each, and a user no colon"
@@ -58,16 +70,22 @@ def named_proxies() -> dict[str, str]:
     }
 
 
-def proxy_for(setting: str, host: str, port: int) -> str | None:
-    if setting != FROM_ENVIRONMENT:
+def proxy_variables() -> dict[str, str]:
+    """The environment's proxies and what it exempts from them. Empty if it names none."""
+    proxies = named_proxies()
+    return proxies and proxies | {"no": getproxies_environment().get("no", "")}
+
+
+def proxy_for(setting: Proxy, host: str, port: int) -> str | None:
+    if isinstance(setting, str) and setting != FROM_ENVIRONMENT:
         return None if setting == DIRECT else setting
-    proxies = getproxies_environment() | named_proxies()
+    proxies = proxy_variables() if isinstance(setting, str) else setting
     exempt = proxy_bypass_environment(f"{host}:{port}", proxies)
     return None if exempt else proxies.get("all") or proxies.get("https")
 
 
 class Dialler:
-    def __init__(self, proxy: str, scope: Scope | None) -> None:
+    def __init__(self, proxy: Proxy, scope: Scope | None) -> None:
         """Without a `scope` it dials any address."""
         self._proxy = proxy
         self._scope = scope
@@ -85,9 +103,7 @@ class Dialler:
             return await _through_proxy(url, host, port)
         if self._scope:
             self._scope.survey(self._ask_unless_proxied)
-        if not (found := await self._allowed(target, await self._names.find(target))):
-            raise OSError("the name has no address")
-        return await aiohappyeyeballs.start_connection(found, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS)
+        return await _connect_to(await self._allowed(target, await self._names.find(target)))
 
     async def _allowed(self, target: Target, found: Found) -> Found:
         """These very addresses are then dialled, so no name gets round the check."""
@@ -109,17 +125,49 @@ class Dialler:
 async def _through_proxy(url: str, host: str, port: int) -> socket.socket:
     # Imported here, since few nodes have a proxy.
     from python_socks import ProxyError, ProxyTimeoutError, ProxyType
-    from python_socks.async_.asyncio import Proxy
+    from python_socks.async_.asyncio import Proxy as Socks
 
     try:
         socks, name, number, user, password = parse_proxy(url)
     except ValueError as error:
         raise DialFailed(f"The proxy can't be used: {error}.") from error
-    kind = ProxyType.SOCKS5 if socks else ProxyType.HTTP
     try:
         # The proxy looks names up, so that no DNS query shows which relays are used.
-        return await Proxy(kind, name, number, user, password, rdns=True).connect(host, port, PROXY_SECONDS)
-    except (ProxyError, ProxyTimeoutError) as error:
+        if socks:
+            proxy = Socks(ProxyType.SOCKS5, name, number, user, password, rdns=True)
+            return await proxy.connect(host, port, PROXY_SECONDS)
+        async with asyncio.timeout(PROXY_SECONDS):
+            return await _tunnel((name, number), user and f"{user}:{password}", host, port)
+    except (ProxyError, ProxyTimeoutError, TimeoutError, _TunnelRefused) as error:
         raise DialFailed(f"The proxy at {name}:{number} would not connect to a relay.") from error
     except OSError as error:
         raise DialFailed(f"The proxy at {name}:{number} can't be reached.") from error
+
+
+async def _tunnel(proxy: Target, login: str, host: str, port: int) -> socket.socket:
+    """Through an HTTP proxy. python-socks reads only once, and would leave the reply's end to the link."""
+    loop, authority = asyncio.get_running_loop(), f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    request = f"CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n"
+    if login:
+        request += f"Proxy-Authorization: Basic {b64encode(login.encode()).decode()}\r\n"
+    connection = await _connect_to(await Names().find(proxy))
+    try:
+        await loop.sock_sendall(connection, f"{request}\r\n".encode())
+        reply = b""
+        # A relay speaks only when spoken to, so nothing follows the reply.
+        while not reply.endswith((b"\n\r\n", b"\n\n")):
+            if not (more := await loop.sock_recv(connection, _MAX_REPLY_BYTES - len(reply))):
+                raise _TunnelRefused
+            reply += more
+            if b"\n" in reply and not re.match(rb"\S+ +2\d\d\s", reply):
+                raise _TunnelRefused
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def _connect_to(found: Found) -> socket.socket:
+    if not found:
+        raise OSError("the name has no address")
+    return await aiohappyeyeballs.start_connection(found, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS)

@@ -21,7 +21,7 @@ from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, Offer, well_formed
-from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, named_proxies, proxy_for
+from hearthnet.net.dialling import DIRECT, Proxy, named_proxies, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError
 from hearthnet.net.wire import Id
@@ -64,7 +64,7 @@ class JoinFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return LINK_PREFIX + pack_link(self)
 
 
-def read_source(source: str, proxy: str | None = FROM_ENVIRONMENT) -> str:
+def read_source(source: str, proxy: Proxy | None) -> str:
     """A link, or the text at an https address or in a file: a link, a join file or a bare genesis.
 
     `proxy` is the node's setting. With None, it downloads as other programs do.
@@ -112,7 +112,7 @@ def unpack_link(text: str, kind: type[T]) -> T:
 class _EachHop(BaseHandler):
     """Checks the first address, and each that a redirect leads to."""
 
-    def __init__(self, proxy: str | None) -> None:
+    def __init__(self, proxy: Proxy | None) -> None:
         self._proxy = proxy
 
     def default_open(self, request: Request) -> None:
@@ -131,7 +131,7 @@ def _download_proxies() -> dict[str, str]:
     return getproxies() | named_proxies()
 
 
-def _download(url: str, proxy: str | None) -> str:
+def _download(url: str, proxy: Proxy | None) -> str:
     opener = build_opener(_EachHop(proxy), ProxyHandler({} if proxy == DIRECT else _download_proxies()))
     try:
         with opener.open(url, timeout=_FETCH_SECONDS) as reply:

@@ -11,15 +11,18 @@ from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, damage, read_values
 from hearthnet.net.wire import Codec, Id
+from hearthnet.node.copies import WRITING_SECONDS
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists, remove_file, writing
+from hearthnet.node.files import exists, read_bytes, reading, remove_file, write_file, writing
 from hearthnet.node.folder import Folder
 from hearthnet.node.system import sync_file
-from hearthnet.overlay.client.sides import UNDATED, Record
+from hearthnet.overlay.client.sides import ANYONE, UNDATED, Record
 
 # How long a row outlasted its last use: that of a conversation or text, and that of one operator.
 _ROW_SECONDS, _BAR_SECONDS = 7 * 86_400, 3600
 _FOLDER = "conversations"
+# Says that the record has all that the other files had, so that half-erased ones aren't taken for damaged.
+_TAKEN = "taken"
 _CHUNK_BYTES = 1 << 20
 
 
@@ -41,6 +44,7 @@ def read(folder: Folder) -> Record | None:
         rows = [*map(_ROWS.decode, read_values(path, b"register/sides/", b"register/sides0"))]
         uses = [(until - _ROW_SECONDS, row) for until, row in rows] + [*_recent(folder)]
         uses += _unrecorded(folder, path)
+        copied = _is_copy(path)
     except PeerError:
         return None
     except StoreError as error:
@@ -50,15 +54,27 @@ def read(folder: Folder) -> Record | None:
         record.carriers |= dict.fromkeys(row.carriers, date)
     for operator, date in record.carriers.items():
         record.carriers[operator] = max(date, record.readers.pop(operator, 0))
+    if copied:
+        record.readers[ANYONE] = UNDATED
     return record
+
+
+def is_there(folder: Folder) -> bool:
+    """Whether it has a register that `erase` has not begun on."""
+    if not exists(register := folder.path / _FOLDER):
+        return False
+    with reading(register):
+        return any(map(os.path.isfile, register.iterdir())) and not exists(register / _TAKEN)
 
 
 def erase(folder: Folder) -> None:
     """SQLite's log and free pages hold hashes too, so each file is overwritten whole, and then deleted."""
     if not exists(register := folder.path / _FOLDER):
         return
+    if is_there(folder):
+        write_file(register / _TAKEN, b"")
     with writing(register):
-        for path in sorted(filter(os.path.isfile, register.iterdir())):
+        for path in sorted(filter(os.path.isfile, register.iterdir()), key=lambda each: each.name == _TAKEN):
             # A backup made of hard links shares the file. And some disks need room even to overwrite.
             with suppress(OSError), path.open("r+b", buffering=0) as file:
                 about = os.fstat(file.fileno())
@@ -78,6 +94,16 @@ def _unrecorded(folder: Folder, register: Path) -> list[tuple[int, _Row]]:
         return []
     hosts = checkpoints.read(folder.genesis, folder.checkpoint)[1].hosts()
     return [(gap - _ROW_SECONDS if whole else UNDATED, _Row(tuple(host.operator for host in hosts)))]
+
+
+def _is_copy(register: Path) -> bool:
+    """A file beside it has its count of syncs, and a date. A copy of that came later, or counts more."""
+    if not (exists(register) and exists(path := register.with_name("syncs"))):
+        return False
+    noted, stored = read_bytes(path), b"".join(read_values(register, b"register/syncs", b"register/syncs\0"))
+    with reading(path):
+        moved = bool(noted[8:]) and path.stat().st_ctime > int.from_bytes(noted[8:]) + WRITING_SECONDS
+    return moved or int.from_bytes(noted[:8]) > int.from_bytes(stored)
 
 
 def _recent(folder: Folder) -> Iterator[tuple[int, _Row]]:

@@ -171,6 +171,10 @@ class Service(ABC):
             *(night_lines(roster) if founder else ()),
         ]
 
+    def may_dial(self, relay: bytes) -> bool:
+        """Whether a gateway's record has this relay on the side of the address."""
+        return False
+
     def plan(self) -> Plan | None:
         """Who may see a gateway's address, and so may not read its prompts."""
         return None

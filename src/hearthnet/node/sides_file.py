@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
 _DIGEST_BYTES = 32
+# Even a slow disk has put a record in its place this soon after it was written.
+_WRITING_SECONDS = 60.0
 
 
 class _LostRecordError(SetupError):
@@ -56,8 +58,10 @@ class _Files:
             if data == _with_digest(data[_DIGEST_BYTES:]):
                 record = RECORD.decode(data[_DIGEST_BYTES:])
                 # Guard: test_after_a_crash_all_who_were_cleared_count_as_readers
-                if not (exists(self._stopped) and read_bytes(self._stopped) == self._stamp()):
+                if not self._stopped_cleanly():
                     record.presume_all_read()
+                    if self._is_copy():
+                        record.presume_outdated()
                 return record
         raise self._lost("damaged")
 
@@ -70,24 +74,45 @@ class _Files:
 
     @contextmanager
     def opening(self) -> Iterator[None]:
-        """Keeps others out. The first writer takes the sides from 0.6.0's register, and then erases that."""
+        """Keeps others out."""
         if self._may_write():
             make_folder(self._folder.sides_path)
         with editing(self._record):
-            if self._may_write():
-                if self._is_new():
-                    self._take_over()
-                old_register.erase(self._folder)
             yield
+
+    def _convert(self) -> None:
+        """Add what an earlier release noted, and erase that. It may have run since the record was made."""
+        if self._awaits_conversion():
+            record, old = _Files.load(self), old_register.read(self._folder)
+            if old is None:
+                write_file(self._record, b"", secret=True)  # It is as damaged as the register was.
+            else:
+                record.merge(old)
+                self._write(encode(record))
+        old_register.erase(self._folder)
+
+    def _awaits_conversion(self) -> bool:
+        return old_register.is_there(self._folder) or (
+            self._is_new() and old_register.read(self._folder) != Record()
+        )
 
     def _may_write(self) -> bool:
         return True
+
+    def _stopped_cleanly(self) -> bool:
+        return exists(self._stopped) and read_bytes(self._stopped) == self._stamp()
+
+    def _is_copy(self) -> bool:
+        """Without a clean stop: it has another file's mark of one, or came here long after it was written."""
+        with reading(self._record):
+            about = self._record.stat()
+        return exists(self._stopped) or about.st_ctime > about.st_mtime + _WRITING_SECONDS
 
     def _is_new(self) -> bool:
         return not (exists(self._record) or exists(self._folder.used_path))
 
     def _stamp(self) -> bytes:
-        """No program that copies a file can set this date. A copy may be old, and so counts as a crash."""
+        """No program that copies a file can set this date."""
         with reading(self._record):
             return b"%d" % self._record.stat().st_ctime_ns
 
@@ -97,14 +122,10 @@ class _Files:
             f"run this, and go back to no earlier conversation: {command(self._folder, 'start-afresh')}"
         )
 
-    def _take_over(self) -> None:
-        if (record := old_register.read(self._folder)) is None:
-            write_file(self._record, b"", secret=True)  # It is as damaged as the register was.
-        elif record != Record():
-            self._write(encode(record))
-
     def _write(self, record: bytes) -> None:
         write_file(self._record, _with_digest(record), secret=True)
+        if exists(self._stopped):
+            remove_file(self._stopped)
         note_used(self._folder)
 
 
@@ -119,8 +140,11 @@ class SidesFile(_Files):
 
     def load(self) -> Record:
         with self.opening():
+            self._convert()
             record = super().load()
-            remove_file(self._stopped)  # That takes no room, so a gateway can start on a full disk.
+            # That takes no room, so a gateway can start on a full disk. A copy's mark stays until a write.
+            if exists(self._record) and self._stopped_cleanly():
+                remove_file(self._stopped)
         return record
 
     def save(self, record: bytes, durable: Callable[[], object]) -> None:
@@ -153,6 +177,17 @@ class _Borrowed(_Files):
     def __init__(self, folder: Folder, must_save: bool) -> None:
         super().__init__(folder)
         self._must_save = must_save
+
+    def load(self) -> Record:
+        """Only a gateway's own start converts its folder, since the earlier release may yet run again."""
+        if self._folder.as_node and self._may_write():
+            self._convert()
+        elif self._awaits_conversion():
+            raise SetupError(
+                f"an earlier release last ran {self._folder.path}, so this one can't tell who may see your "
+                f"address. Start that gateway with this release first: {command(self._folder, 'gateway')}"
+            )
+        return super().load()
 
     def save(self, record: bytes, durable: Callable[[], object]) -> None:
         """What can't be saved is never allowed."""

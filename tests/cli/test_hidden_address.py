@@ -15,7 +15,7 @@ from hearthnet.net.dialling import Dialler, proxy_for
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import encode
 from hearthnet.node import members
-from hearthnet.node.config import GatewayConfig, HostConfig
+from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
@@ -113,6 +113,15 @@ def test_commands_go_through_a_proxy_that_only_the_gateways_environment_had(tmp_
         with person.running("gateway", *person.join):
             proxy.asked.clear()
             assert main(["status", "--network", "--dir", str(tmp_path / role)]) == 0
+    assert proxy.asked and not direct
+
+
+@pytest.mark.parametrize("command", [*COMMANDS, "network invite", "network votes"])
+def test_a_stopped_relays_commands_go_through_the_proxy_of_the_host_beside_it(tmp_path, net, direct, command):
+    with Socks(relay.address for relay in net.relays) as proxy:
+        stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
+        stopped_node(tmp_path, net, RelayConfig(address=Person(tmp_path, net).unused))
+        main(command.split())
     assert proxy.asked and not direct
 
 

@@ -27,7 +27,7 @@ def step(tmp_path, monkeypatch):
         return recover._Halt(7, rig.roster)
 
     async def gone(*_):
-        return []
+        return [], []
 
     monkeypatch.setattr(recover, "_find_halt", find_halt)
     monkeypatch.setattr(recover, "_gone", gone)

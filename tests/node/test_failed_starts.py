@@ -26,7 +26,7 @@ from hearthnet.ledger.follow.messages import Loss
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.net.dialling import proxy_for
-from hearthnet.node import files, visit
+from hearthnet.node import files, programs, visit
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -185,6 +185,17 @@ def test_a_recoverys_link_is_not_downloaded_past_the_gateways_proxy(home, dialle
     with pytest.raises(SetupError, match="can't go through your proxy"):
         links.relays_in("https://club.test/join", Folder(prepare("host", "--join", LINK).path))
     assert not dialled
+
+
+def test_a_new_node_replaces_and_removes_none_of_its_owners_files(tmp_path):
+    (tmp_path / "source").write_text("Mine")
+    with pytest.raises(SetupError, match=r"would replace .*source"):
+        prepare("gateway", "--dir", tmp_path, "--join", LINK)
+    for name in "rehearsal-notes/config.toml", "rehearsal-saturday/a.txt", "rehearsal-k2x_09ab/config.toml":
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).touch()
+    programs.remove_copies(Folder(tmp_path))
+    assert sorted(os.listdir(tmp_path)) == ["rehearsal-notes", "rehearsal-saturday", "source"]
 
 
 def test_a_damaged_checkpoint_keeps_no_restriction_from_being_saved():

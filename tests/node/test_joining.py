@@ -21,7 +21,7 @@ OFFER = JoinFile.of(Plan(seed="s", sizes={"relay": 4, "host": 5, "gateway": 0}, 
 
 
 def read_join_file(source):
-    return parse_join_file(read_source(source), source)
+    return parse_join_file(read_source(source, ""), source)
 
 
 def test_every_form_gives_the_same_network(tmp_path):

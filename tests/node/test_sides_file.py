@@ -280,6 +280,15 @@ def test_the_registers_files_are_overwritten_before_they_are_deleted(released):
         assert not any(log.read())
 
 
+@pytest.mark.parametrize("earlier_release", [False, True])
+def test_an_upgrade_erases_none_of_the_owners_files(request, earlier_release):
+    folder = request.getfixturevalue("released" if earlier_release else "folder")
+    (own := folder.path / "conversations" / "with Ann.txt").parent.mkdir(exist_ok=True)
+    own.write_text("Hello")
+    loaded(folder)
+    assert list(own.parent.iterdir()) == [own] and own.read_text() == "Hello"
+
+
 def test_a_damaged_register_is_erased_too_and_counts_as_a_damaged_record(released):
     for name in "register.sqlite", "register.sqlite-wal":
         (released.path / "conversations" / name).write_bytes(b"no database" * 1000)

@@ -34,7 +34,7 @@ _WANTED_DISK_BYTES = 200 << 20
 # A head reaches this machine up to about a second after it was stamped.
 _TRAVEL_SECONDS = 1.0
 _UNTESTED = """\
-  skip  its address: relays would learn what your gateway's `proxy` or `entries` hides
+  skip  its address: relays would learn what another node's `proxy` or `entries` hides
         The relay tests it when it starts."""
 
 

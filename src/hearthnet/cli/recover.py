@@ -319,8 +319,6 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
     """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
     print("Making sure that the ledger has halted.", flush=True)
     folder, relays = visitor.folder, await _some_survivors(visitor, more)
-    if not relays:
-        return None
     with closing(Visit(folder, None, relays)) as own, closing(Visit(folder, folder.genesis, relays)) as early:
         ledger, checkpoint = own.ledger, own.ledger.height
         own.ledger.recovering = early.ledger.recovering = True
@@ -350,7 +348,7 @@ async def _fetch_history(visitor: Visit) -> None:
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:
     """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
-    drawn = visitor.some_relays() | visitor.permitted(more or {})
+    drawn = visitor.some_relays() | (visitor.permitted(more) if more else {})
     if len(drawn) < RELAYS_ASKED:
         return drawn
     known = visitor.permitted(visitor.ledger.addresses()) | drawn

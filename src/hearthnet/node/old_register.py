@@ -22,7 +22,8 @@ from hearthnet.overlay.client.sides import ANYONE, UNDATED, Record
 _ROW_SECONDS, _BAR_SECONDS = 7 * 86_400, 3600
 _FOLDER = "conversations"
 # Says that the record has all that the other files had, so that half-erased ones aren't taken for damaged.
-_TAKEN = "taken"
+_TAKEN = "register.taken"
+_NAMES = "register.sqlite*", "syncs", "whole", f"*{_TAKEN}*"
 _CHUNK_BYTES = 1 << 20
 
 
@@ -64,7 +65,12 @@ def is_there(folder: Folder) -> bool:
     if not exists(register := folder.path / _FOLDER):
         return False
     with reading(register):
-        return any(map(os.path.isfile, register.iterdir())) and not exists(register / _TAKEN)
+        return bool(_files(register)) and not exists(register / _TAKEN)
+
+
+def _files(register: Path) -> list[Path]:
+    """The folder may be one of the owner's, which has that name by chance."""
+    return [path for name in _NAMES for path in sorted(register.glob(name)) if os.path.isfile(path)]
 
 
 def erase(folder: Folder) -> None:
@@ -74,7 +80,7 @@ def erase(folder: Folder) -> None:
     if is_there(folder):
         write_file(register / _TAKEN, b"")
     with writing(register):
-        for path in sorted(filter(os.path.isfile, register.iterdir()), key=lambda each: each.name == _TAKEN):
+        for path in _files(register):
             # A backup made of hard links shares the file. And some disks need room even to overwrite.
             with suppress(OSError), path.open("r+b", buffering=0) as file:
                 about = os.fstat(file.fileno())

@@ -114,8 +114,9 @@ async def look_ahead(folder: Folder, program: str) -> str:
 
 def remove_copies(folder: Folder) -> None:
     """Those that a kill has left."""
-    for copy in folder.path.glob(f"{_COPY}*"):
-        shutil.rmtree(copy, ignore_errors=True)
+    for copy in folder.path.glob(f"{_COPY}{'[a-z0-9_]' * 8}"):  # As `tempfile` names them.
+        if os.path.isfile(Folder(copy).config_path):
+            shutil.rmtree(copy, ignore_errors=True)
 
 
 def _copy(folder: Folder, copy: Folder) -> None:

@@ -16,6 +16,21 @@ Only a node's own start opts out, since the node then dials by its own settings 
 
 **Cost.** `--dir` is no longer a way past a gateway's dead proxy. The error names that gateway's file. `doctor` can't test a stopped relay's address beside such a gateway, and the relay does so when it starts.
 
+## One function for every dial
+
+That rule covered the proxy, but 0.7.0's commands still filtered their own relays, and [one forgot](bugs/recover_sign_dials_outside_entries.md). None knew of [a proxy from the gateway's environment](bugs/commands_go_round_a_proxy_from_the_environment.md).
+
+| Option | Result |
+|---|---|
+| Filter in the command that forgot | The fourth such patch |
+| Bind running hosts and relays too | The ledger draws a host's doors, so it couldn't serve |
+| **The runtime asks `Dials.permits` before each connection** | Chosen. It knows `entries` and the gateway's sides, and the same object picks the proxy. A careless command's dial fails, and shows nothing |
+
+`tests/test_connections.py` reads the source, and fails if any other code makes a runtime that dials, or opens a socket or a download of its own.
+
+A host's commands now keep to the sides of the gateway beside it too, unless that has a proxy. With those alone, a member whose gateway had lost its entries couldn't vote. So they may also dial the running host's doors, which see its address anyway.
+A relay's commands are not bound by the sides, since the ledger gives every reader that address.
+
 ## A proxy for hosts
 
 A [trusted juror](trusted-jurors.md) often runs at its user's home, so hosts now have the gateway's setting. Links never take it from the environment, where a forgotten variable would send a volunteer's whole traffic through it.

@@ -64,12 +64,20 @@ A loss is now noticed by the empty file `used`, which follows the first record, 
 | Option | Result |
 |---|---|
 | Refuse a copy | It closes the most. But a new owner, a backup by hard links and an upgrade's trial all look like one, and the remedy would drop a sound record |
-| Count everyone but the carriers as a reader for a week | After any of those, a large network's gateway would have no reserve, and be refused once its entries had left |
+| **Count everyone but the entries as a reader for a week** | Chosen in 0.8.0, since a refusal is the lesser harm. After any of those, a large network's gateway has no reserve, and is refused once its entries have left |
 | Trust no clean stop at all | It needs no detection, so it covers a disk's snapshot too. But after one restart, a user who has asked nothing could name no `entries` and use no link |
-| **A copy counts as a crash** | Chosen. The mark of a clean stop holds the record's time of change, which no copy keeps. A wrong guess costs only what a power cut does |
+| A copy counts as a crash | 0.7.0's choice. The mark of a clean stop holds the record's time of change, which no copy keeps. A wrong guess costs only what a power cut does |
 
-So all who could read when the copy was made count as readers. An old copy still knows nothing of who has joined or changed sides since, and a disk's snapshot keeps that time. A new folder with a new key knows no one.
-Those stay a [known issue](../docs/known-issues.md#your-address).
+A running gateway has no such mark, and most backups are taken from one. Backup programs keep a file's date of writing, so a record that came over a minute after that date is a copy too.
+
+Four cases are left, as a [known issue](../docs/known-issues.md#your-address). In each, the folder is the same, byte for byte and date for date, as in a case that must be served:
+
+| Case | Looks like |
+|---|---|
+| A disk's snapshot | A gateway that was off |
+| A running gateway's folder, copied without its dates | A crash |
+| A copy so old that one of its entries has since rested and read | A moved folder. With no relay left to dial, every move would need `start-afresh` |
+| A new folder | A new user |
 
 ### Clocks
 
@@ -181,10 +189,11 @@ Nor did one after an upgrade of a running 0.6.0 club, though 0.6.0 itself had di
 
 A second tester, also a model, read those fixes, and joined a club on real processes by a link that 0.6.0's code had encoded. Its relay's operator took the address side, and the folder knew the link by the same digest.
 A link's word protects only against an honest sender: one who leaves out the name, or gives another's, is as free to read as before.
-We then had gateways refuse a link without a name before dialling it, in [five lines](../experiments/refuse-links-without-a-name.patch). That would end every short link of every earlier release, which an upgrade promises to keep, and a dishonest sender would just give another's name.
+We then had gateways refuse a link without a name before dialling it, in five lines. That would end every short link of every earlier release, which an upgrade promises to keep, and a dishonest sender would just give another's name.
+0.8.0 refuses them after all. Only links from before 0.7.0 lack the name, and a dishonest link is outside the threat model.
 
 Last we let no one read while a relay of unknown operator is on the address side, in [two lines](../experiments/no-readers-after-a-dead-link.patch). That believes no link. But one dead link then had a simulated club of six refuse its query,
-and would for a week. It also stops no dishonest sender, who can give an `https` address, or run the relay under a second key. So it stays open. 0.6.0 let the sender of every link read, even one that worked.
+and would for a week. It also stops no dishonest sender, who can give an `https` address, or run the relay under a second key. 0.6.0 let the sender of every link read, even one that worked.
 
 A gateway that was off for three weeks, and has lost its entries, must run for four before it replaces them by itself. Counting silence by the machine's clock alone cut that to one, and was dropped:
 a laptop that is offline both before and after a holiday would give up entries that work (argued).

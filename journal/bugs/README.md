@@ -48,7 +48,6 @@ for another bug.
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
-- [One founder's name made a network private for good](one-name-made-a-network-private.md)
 - [A text's holders learn who fetched it, and when](holders-see-fetches.md)
 - [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
 - [A snapshot with an unused waiver skipped the witnesses for ever](an-unused-waiver-never-lapsed.md)
@@ -100,6 +99,14 @@ for another bug.
 
 ## Fixed
 
+- [After an early `doctor`, the upgrade forgot who had read](early_doctor_makes_the_upgrade_forget_readers.md)
+- [Commands went round a proxy that the gateway had from its environment](commands_go_round_a_proxy_from_the_environment.md)
+- [A node that lacked the network's release forgot a new `proxy`](late_node_forgets_a_new_proxy.md)
+- [`recover sign` dialled outside `entries`, and a host's commands dialled readers](recover_sign_dials_outside_entries.md)
+- [An HTTP proxy whose reply came in two pieces cut a gateway off](proxy_reply_in_two_pieces_cuts_a_gateway_off.md)
+- [A stopped relay's folder took commands round a host's proxy](old_relay_folder_takes_commands_round_a_hosts_proxy.md)
+- [A node erased its owner's files](node_erases_its_owners_files.md)
+- [One founder's name made a network private for good](one-name-made-a-network-private.md)
 - [A quoted `<tool_call>` forced a call](quoted_call_tag_forces_a_tool_call.md)
 - [A spent thinking budget made the answer a made-up turn](thinking_budget_makes_the_answer_a_made_up_turn.md)
 - [A quoted `</think>` turned the rest of a thought into the answer](quoted_think_tag_turns_the_thought_into_the_answer.md)

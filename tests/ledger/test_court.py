@@ -215,7 +215,7 @@ def test_a_host_that_was_suspended_for_wrong_answers_returns_checked_for_as_long
         rig.rule("h0", opinion)
         terms.append(sit_out(rig, "h0"))
         began = rig.roster.epoch.number
-        while lead_by_record(rig.follower.nodes[key("h0").id]) == 2:
+        while lead_by_record(rig.follower.nodes[key("h0").id]) == 2 and rig.roster.epoch.number < 40:
             rig.next_epoch()
         checks.append(rig.roster.epoch.number - began)
     assert terms == checks == [2, 3, 5] and serving(rig.node("h0"))

@@ -301,8 +301,8 @@ class Index:
         if node.member and offering(node) and not account.absent:
             insort(self.rings.setdefault(node.model, []), node, key=place)
         grown = account.placed and (account.lot if node.member else node.age is Age.OLD)
-        waits = node.suspect or node.moving or account.vouched or account.withdrawn is not None
-        if judging(node) and grown and not waits:
+        waits = node.suspect or node.checked or node.moving or account.vouched
+        if judging(node) and grown and not waits and account.withdrawn is None:
             (self.members if node.member else self.uninvited)[node.number] = account
         else:
             self.unsteady.add(node.id)

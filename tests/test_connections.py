@@ -27,7 +27,7 @@ OPENERS = {
 NEVER = ("open_connection", "sock_connect", "connect_ex", "sendto", "create_datagram_endpoint")
 NEVER += ("urlopen", "ClientSession", "AsyncClient", "httpx2.get", "httpx2.post", "httpx2.stream")
 # These use a runtime only for its clock or its store.
-NO_DIALS = {"node/arrival.py", "node/state.py", "gateway/api/app.py"}
+NO_DIALS = {"node/arrival.py", "node/connections.py", "node/state.py", "gateway/api/app.py"}
 
 
 def strays(name: str, source: str) -> list[str]:

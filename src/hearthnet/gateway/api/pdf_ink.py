@@ -5,8 +5,8 @@ Those two are a page's furniture. All other ink is reported by its place, whatev
 """
 
 import re
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
-from functools import cache
 from operator import and_, or_
 from typing import NamedTuple
 
@@ -14,6 +14,8 @@ from typing import NamedTuple
 _HALF_RULE = 32
 # Half of the widest gap in a dashed line, and half of the thickest line.
 _HALF_GAP, THIN = 4, 4
+# So many rows at each end of a stretch that are alike make a rule, however many are between.
+_ALIKE = _HALF_RULE + 2 * THIN
 # The widest of a frame's round corners.
 _CORNER = 28
 # The least difference that shows, of 255. Printers' black and screens' black differ by 35.
@@ -60,29 +62,37 @@ def around(boxes: list[Box]) -> Box:
     return Box(min(lefts), min(tops), max(rights), max(bottoms))
 
 
+class _Grid(NamedTuple):
+    """Most rows are like the one above. So the middle of each long stretch of them is left out."""
+
+    full: int
+    heights: list[int]
+    """That of each row which is kept."""
+
+
 class _Pixels:
     """A set of pixels, with one integer's bits for each row. Python then works on whole rows at once."""
 
-    def __init__(self, rows: list[int], width: int) -> None:
-        self.rows, self._width = rows, width
+    def __init__(self, rows: list[int], grid: _Grid) -> None:
+        self.rows, self._grid = rows, grid
 
     def __or__(self, other: "_Pixels") -> "_Pixels":
-        return _Pixels(list(map(or_, self.rows, other.rows)), self._width)
+        return _Pixels(list(map(or_, self.rows, other.rows)), self._grid)
 
     def __invert__(self) -> "_Pixels":
-        return _Pixels(list(map(cache(((1 << self._width) - 1).__xor__), self.rows)), self._width)
+        return _Pixels(list(map(self._grid.full.__xor__, self.rows)), self._grid)
 
     def __sub__(self, other: "_Pixels") -> "_Pixels":
-        return _Pixels(list(map(and_, self.rows, (~other).rows)), self._width)
+        return _Pixels(list(map(and_, self.rows, (~other).rows)), self._grid)
 
     def grown(self, x: int, y: int) -> "_Pixels":
-        rows, whole = self.rows, (1 << self._width) - 1
+        rows, whole = self.rows, self._grid.full
         for step in _steps(x):
             wider = {row: (row | row << step | row >> step) & whole for row in set(rows)}
             rows = list(map(wider.__getitem__, rows))
         for step in _steps(y):
             rows = list(map(or_, map(or_, rows, rows[step:] + [0] * step), [0] * step + rows))
-        return _Pixels(rows, self._width)
+        return _Pixels(rows, self._grid)
 
     def solid(self, x: int, y: int) -> "_Pixels":
         """The parts that are over twice as wide and as high."""
@@ -94,7 +104,11 @@ class _Pixels:
 
     def meets(self, box: Box) -> bool:
         columns = (1 << max(box.right, 0)) - (1 << max(min(box.left, box.right), 0))
-        return any(map(columns.__and__, self.rows[max(box.top, 0) : max(box.bottom, 0)]))
+        first, end = (
+            bisect_right(self._grid.heights, box.top) - 1,
+            bisect_left(self._grid.heights, box.bottom),
+        )
+        return any(map(columns.__and__, self.rows[max(first, 0) : end]))
 
     def patches(self) -> list[tuple[Box, int]]:
         """The place of each connected part, and a column that it has in its top row."""
@@ -106,7 +120,7 @@ class _Pixels:
                 parts[at][5] = at = parts[parent][5]
             return at
 
-        rows = self.rows
+        rows, heights = self.rows, self._grid.heights
         starts = [y for y, row in enumerate(rows) if not y or row != rows[y - 1]]
         for top, bottom in zip(starts, [*starts[1:], len(rows)], strict=True):
             here, first = [], 0
@@ -114,13 +128,13 @@ class _Pixels:
                 left, right = run.span()
                 while first < len(above) and above[first][1] < left:
                     first += 1
-                parts.append([left, top, right, bottom, left, own := len(parts)])
+                parts.append([left, heights[top], right, heights[bottom], left, own := len(parts)])
                 for at in range(first, len(above)):
                     if above[at][0] > right:
                         break
                     own, other = sorted((own, root(above[at][2])))
                     kept, gone = parts[own], parts[other]
-                    kept[0], kept[2], kept[3] = min(kept[0], gone[0]), max(kept[2], gone[2]), bottom
+                    kept[0], kept[2], kept[3] = min(kept[0], gone[0]), max(kept[2], gone[2]), heights[bottom]
                     gone[5] = own
                 here.append((left, right, own))
             above = here
@@ -136,7 +150,7 @@ def _steps(reach: int) -> Iterator[int]:
 
 
 class Ink:
-    def __init__(self, drawn: bytes, width: int) -> None:
+    def __init__(self, drawn: bytearray, width: int) -> None:
         """`drawn` has four bytes for each pixel."""
         self._drawn, self._width = drawn, width
         level, upright = _edges(drawn, width)
@@ -160,7 +174,7 @@ class Ink:
         return not self.is_plain(box.grown(*(2 * _HALF_GAP, 0) if upright else (0, 2 * _HALF_GAP)))
 
     def is_near(self, box: Box) -> bool:
-        return not self.blank and self._edges.meets(box)
+        return not self.blank and (self._rest.meets(box) or self._level.meets(box))
 
     def is_dash(self, bar: Box) -> bool:
         """Whether a rule goes on beyond it."""
@@ -199,7 +213,7 @@ class Ink:
             box.width <= _CORNER and sum(map(self._rules.meets, corners)) > 1 and not self._rows.meets(along)
         )
 
-    def areas(self) -> dict[Box, bytes]:
+    def areas(self) -> dict[Box, bytearray]:
         """Each area within edges that is thicker than a line, with its colour."""
         edges = (self._edges | self._rows | self._columns).grown(2, 2)
         found = ((box, 4 * (box.top * self._width + x)) for box, x in (~edges).patches())
@@ -225,11 +239,11 @@ class Ink:
         return is_like(self._drawn[inside : inside + 3], self._drawn[outside : outside + 3])
 
 
-def is_like(first: bytes, second: bytes) -> bool:
+def is_like(first: bytearray, second: bytearray) -> bool:
     return all(abs(a - b) < 4 * _TINT for a, b in zip(first, second, strict=True))
 
 
-def _edges(drawn: bytes, width: int) -> tuple[_Pixels, _Pixels]:
+def _edges(drawn: bytearray, width: int) -> tuple[_Pixels, _Pixels]:
     """The pixels that differ from those above them, and from those on their left.
 
     A row is one integer. Each byte keeps its upper six bits, so that no subtraction borrows from the next.
@@ -238,17 +252,22 @@ def _edges(drawn: bytes, width: int) -> tuple[_Pixels, _Pixels]:
     ones = int.from_bytes(b"\1\1\1\0" * width, "little")
     six, bias, highest = 0x3F * ones, (0x80 - _TINT) * ones, 0x80 * ones
 
-    def differ(first: bytes, second: bytes) -> int:
+    def differ(first: bytearray, second: bytearray) -> int:
         if first == second:
             return 0
         a, b = (int.from_bytes(each, "little") >> 2 & six for each in (first, second))
         far = ((a + bias - b) | (b + bias - a)) & highest
         return int((far | far >> 8 | far >> 16).to_bytes(stride, "little")[-4::-4].translate(_DIGITS), 2)
 
-    level, upright, last = [], [0], b""
-    for at in range(0, len(drawn), stride):
-        row = drawn[at : at + stride]
-        level.append(differ(row, last or row))
-        upright.append(upright[-1] if row == last else differ(row, row[:4] + row[:-4]))
-        last = row
-    return _Pixels(level, width), _Pixels(upright[1:], width)
+    height, level, upright, grid = len(drawn) // stride, [], [], _Grid((1 << width) - 1, [])
+    top, last = 0, drawn[:stride]
+    while top < height:
+        row = drawn[top * stride : (top + 1) * stride]
+        bottom = next((y for y in range(top + 1, height) if not drawn.startswith(row, y * stride)), height)
+        kept = [*range(top, min(top + _ALIKE, bottom)), *range(max(top + _ALIKE, bottom - _ALIKE), bottom)]
+        level += [differ(row, last)] + [0] * (len(kept) - 1)
+        upright += [differ(row, row[:4] + row[:-4])] * len(kept)
+        grid.heights.extend(kept)
+        top, last = bottom, row
+    grid.heights.append(height)
+    return _Pixels(level, grid), _Pixels(upright, grid)

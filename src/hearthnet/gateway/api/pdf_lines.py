@@ -11,7 +11,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, groupby, islice, pairwise
 from operator import attrgetter
 from statistics import median
 
@@ -134,9 +134,10 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
         for cell in row:
             line = (line + "  " * bool(line)).ljust(column[cell.left]) + cell.text
         written.append(line)
-    runs = groupby(written, lambda line: line.strip() == HIDDEN)
+    # Lines of marks alone, as of a chart's dots, are given only at the start.
+    runs = groupby(written, lambda line: line.strip() == HIDDEN or 3 * (set(line.split()) == {DRAWING}))
     spelt = _SLANTED.sub(
-        r" \1/\2\3", "\n".join(next(run) if hidden else "\n".join(run) for hidden, run in runs)
+        r" \1/\2\3", "\n".join(line for most, run in runs for line in islice(run, most or None))
     )
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 

@@ -9,9 +9,9 @@ import math
 import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterator
-from ctypes import addressof, c_double
+from ctypes import addressof, c_double, c_ubyte
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, lru_cache, partial
 from itertools import groupby, pairwise, product
 from operator import attrgetter, sub
 
@@ -85,7 +85,7 @@ class Sight:
         self.parts = list(page.get_objects(max_depth=_DEEPEST))
         written = [each for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT]
         _switch([each.raw for each in written], False)
-        self._bare = bytes(self._draw([]))
+        self._bare = self._draw([])
         self.ink = Ink(self._bare, self._width)
         texts = self._texts(letters.raw, written)
         self._letters = [letter for text in texts for letter in text.letters]
@@ -251,8 +251,11 @@ class Sight:
         )
         """Whether a turned line is in pieces, as in a table."""
         for run in runs:
-            if run[0].hidden or not self.ink.is_near(around([each.ink for each in run]).grown(8, 8)):
-                yield self._word(run, "")
+            word = self._word(run, "")
+            top, bottom = int(word.base - 0.6 * word.size), int(word.base - _BAND[0] * word.size) + 2
+            near = self.ink.is_near(Box(int(word.left), top, int(word.right) + 3, bottom))
+            if run[0].hidden or self.ink.blank or not (near or word.alone):
+                yield word
                 continue
             # A word or a number is marked whole, and so is a turned line.
             parts = [list(part) for _, part in groupby(run, lambda each: each.turn or _kind(each.text))]
@@ -289,13 +292,15 @@ class Sight:
             return box
         return Box(*(min(max(each, 0), most) for each, most in zip(box, 2 * self.whole[2:], strict=True)))
 
-    def _draw(self, texts: list[object]) -> memoryview:
+    def _draw(self, texts: list[object]) -> bytearray:
+        drawn = _room(4 * self._width * self._height, bool(texts))
+        maker = partial(pypdfium2.PdfBitmap.new_native, buffer=(c_ubyte * len(drawn)).from_buffer(drawn))
         _switch(texts, True)
-        drawn = self._page.render(self._scale, prefer_bgrx=True)
+        self._page.render(self._scale, prefer_bgrx=True, bitmap_maker=maker)
         _switch(texts, False)
-        return memoryview(drawn.buffer).cast("B")
+        return drawn
 
-    def _shows(self, drawn: memoryview, box: Box) -> bool:
+    def _shows(self, drawn: bytearray, box: Box) -> bool:
         """In both halves, since a tail may stick out of a box. A small letter is drawn paler than it is."""
         left, top, right, bottom = inside = self._within(box)
         if inside is not box and not self.whole.grown(-1, -1).holds(box):
@@ -315,6 +320,12 @@ class Sight:
             else:
                 return False
         return True
+
+
+@lru_cache(2)
+def _room(size: int, with_text: bool) -> bytearray:
+    """Each page draws into the last one's, since fresh memory costs more than the drawing."""
+    return bytearray(size)
 
 
 def _squares(box: Box) -> Iterator[tuple[int, int]]:

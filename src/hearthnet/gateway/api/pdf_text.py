@@ -21,7 +21,7 @@ from pypdfium2 import raw
 
 from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts
 from hearthnet.gateway.api.pdf_lines import DRAWING, HIDDEN, is_backwards, page_text
-from hearthnet.gateway.api.pdf_marks import marked
+from hearthnet.gateway.api.pdf_marks import Marks
 from hearthnet.gateway.api.pdf_notes import Notes
 from hearthnet.gateway.api.pdf_sandbox import confine
 from hearthnet.gateway.api.pdf_sight import Sight
@@ -40,19 +40,17 @@ _PACKED = regex.compile(
     rb"/Filter\s*\[?\s*(/ASCII85Decode\s*)?/FlateDecode(?:(?!endobj).)*?>>\s*stream\s+(.*?)endstream", regex.S
 )
 # All that a file is made of. Programs are lax about bytes over 127, but noise has more than a name does.
-_SYNTAX = regex.compile(
-    rb"""(?: [\0\s\[\]<>]+
-    | stream\s .*? endstream
-    | %PDF-[^\r\n]* (?:\s+%[^\r\n]*)* | (?<=[\r\n]) %[^\r\n]{0,8} (?=[\r\n])
-    | % (?:[\0\t -~]|(?&utf8))*+ (?: [\x80-\xff][\t -~]*+ ){0,3} (?![^\r\n])
-    | (?P<string> \( (?:[^()\\]++|\\.|(?&string))*+ \) )
-    | /(?:BaseFont|FontName|Name|Separation) \s* /[^\0-\ ()<>\[\]/%]*
-    | / (?&word) (?: [\x80-\xff] (?&word) ){0,3}
-    | [\w.+-]+ )*+
-    (?(DEFINE) (?P<word> (?: [^\0-\ ()<>\[\]/%\#\x7f-\xff] | \#[0-9a-fA-F]{2} | (?&utf8) )*+ )
-    (?P<utf8> (?:[\xc2-\xdf]|[\xe0-\xef][\x80-\xbf])[\x80-\xbf] ))""",
-    regex.S | regex.X,
+_UTF_8 = rb"(?:[\xc2-\xdf]|[\xe0-\xef][\x80-\xbf])[\x80-\xbf]"
+_NAME = rb"(?:[^\0- ()<>\[\]/%#\x7f-\xff]++|#[0-9a-fA-F]{2}|" + _UTF_8 + b")*+"
+_PARTS = (
+    rb"[\0\s\[\]<>]+|stream\s.*?endstream|[\w.+-]+",
+    rb"\((?:[^()\\]++|\\.|(\((?:[^()\\]++|\\.|(?1))*+\)))*+\)",
+    rb"/(?:BaseFont|FontName|Name|Separation)\s*/[^\0- ()<>\[\]/%]*",
+    rb"/" + _NAME + rb"(?:[\x80-\xff]" + _NAME + b"){0,3}",
+    rb"%PDF-[^\r\n]*(?:\s+%[^\r\n]*)*|(?<=[\r\n])%[^\r\n]{0,8}(?=[\r\n])",
+    rb"%(?:[\0\t -~]|" + _UTF_8 + rb")*+(?:[\x80-\xff][\t -~]*+){0,3}(?![^\r\n])",
 )
+_SYNTAX = regex.compile(b"(?:%s)*+" % b"|".join(_PARTS), regex.S)
 _USE_OCR = (
     "Leave that page out, or have OCR save it as plain text, and send that. "
     "Text that OCR has laid invisibly on a page is not read, since it may say more than the page shows."
@@ -128,7 +126,9 @@ def _text(page: pypdfium2.PdfPage, number: int, form: object, fonts: Fonts) -> s
         "[Right-to-left words may be out of order]": backwards,
         "[Turned words may be out of order]": sight.turned,
     }
-    text = page_text(notes.entries(sight, marked(sight.words, sight.ink, sight.whole)), sight.ink.divides)
+    text = page_text(
+        notes.entries(sight, Marks(sight.words, sight.ink, sight.whole).words()), sight.ink.divides
+    )
     return "\n".join((text, *notes.comments(sight), *(mark for mark in marks if marks[mark])))
 
 

@@ -9,11 +9,38 @@ import subprocess
 from base64 import b64encode
 from html import escape
 from io import BytesIO
+from pathlib import Path
 from random import Random
 
 import pytest
 import typst
 from PIL import Image
+
+# Debian's, from fonts-dejavu-core, fonts-noto-core, fonts-droid-fallback and fonts-urw-base35.
+FONTS = [
+    "truetype/dejavu/DejaVuSerif.ttf",
+    *(f"truetype/noto/NotoSans{each}-Regular.ttf" for each in ("Bengali", "Devanagari", "Tamil", "Thai")),
+    "truetype/droid/DroidSansFallbackFull.ttf",
+    "opentype/urw-base35/StandardSymbolsPS.otf",
+]
+
+
+def furnish(folder, monkeypatch):
+    """Gives the programs these fonts and no others, so that their pages are the same on each machine."""
+    fonts = [Path("/usr/share/fonts", each) for each in FONTS]
+    if not (shutil.which("soffice") and all(map(Path.exists, fonts))):
+        give_up = pytest.fail if os.environ.get("CI") else pytest.skip
+        give_up("install LibreOffice and the fonts that .ci/run names")
+    (folder / "fonts").mkdir()
+    for each in fonts:
+        shutil.copy(each, folder / "fonts")
+    (settings := folder / "fonts.conf").write_text(
+        f"<fontconfig><dir>{folder}/fonts</dir><cachedir>{folder}/cache</cachedir>"
+        "<alias binding='same'><family>Symbol</family>"
+        "<prefer><family>Standard Symbols PS</family></prefer></alias>"
+        "</fontconfig>"
+    )
+    monkeypatch.setenv("FONTCONFIG_FILE", str(settings))
 
 
 def logo():
@@ -81,7 +108,9 @@ class Chromium:
 
     def fraction(self, over, under, large):
         style = " displaystyle=true" * large
-        return f"<math{style}><mfrac><mn>{over}</mn><mn>{under}</mn></mfrac></math>"
+        return (
+            f"<math style='font-family: inherit'{style}><mfrac><mn>{over}</mn><mn>{under}</mn></mfrac></math>"
+        )
 
     def power(self, base, power):
         return f"{base}<sup>{power}</sup>"
@@ -106,7 +135,7 @@ class Typst:
     def print(self, pages):
         (self._folder / "logo.png").write_bytes(logo())
         (source := self._folder / "pages.typ").write_text("\n#pagebreak()\n".join(map("\n\n".join, pages)))
-        return typst.compile(source)
+        return typst.compile(source, font_paths=[self._folder / "fonts"], ignore_system_fonts=True)
 
     def text(self, words):
         return f'#("{words}")'
@@ -175,8 +204,6 @@ class LibreOffice:
     )
 
     def __init__(self, folder):
-        if not shutil.which("soffice"):
-            (pytest.fail if os.environ.get("CI") else pytest.skip)("install LibreOffice's Writer to run this")
         self._folder, self._styles, self._controls = folder, {}, []
 
     def print(self, pages):
@@ -220,7 +247,7 @@ class LibreOffice:
 
     def line(self, *parts, size=11, align="left"):
         style = self._style("paragraph", f'fo:text-align="{align}" fo:margin-bottom="2pt"')
-        sized = self._span(" ".join(parts), f'fo:font-size="{size}pt"')
+        sized = self._span(" ".join(parts), f'fo:font-size="{size}pt" fo:font-family="DejaVu Serif"')
         return f'<text:p text:style-name="{style}">{sized}</text:p>'
 
     def columns(self, words):

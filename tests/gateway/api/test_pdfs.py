@@ -326,6 +326,12 @@ def test_words_stand_where_the_page_has_them_in_whatever_order_they_are_drawn(fr
     assert read(front, pdf(placed(*labels, *values))).split()[2:] == ["Income", "9", "Debts", "41"]
 
 
+def test_a_power_of_a_power_is_no_digit_of_it(front):
+    assert read(front, pdf(placed((10, 20, 400, b"2"), (7, 26, 404, b"3"), (5, 30, 407, b"2")))).endswith(
+        "2^{3^{2}}"
+    )
+
+
 def test_a_bar_over_a_part_of_a_sum_says_which_part(front):
     assert read(front, pdf(says("2 + 7 - 1") + b"19.5 408 21 .4 re f")).endswith("[Bar over: 2 + 7] - 1")
 

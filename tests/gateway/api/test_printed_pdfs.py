@@ -13,7 +13,7 @@ import pytest
 from hearthnet.gateway.api.pdf_fonts import UNKNOWN
 from hearthnet.gateway.api.pdf_lines import CROSSED, DRAWING, FRAMED, HIDDEN
 from hearthnet.gateway.api.pdf_marks import EMPTY
-from tests.gateway.api.printers import Chromium, LibreOffice, Typst
+from tests.gateway.api.printers import Chromium, LibreOffice, Typst, furnish
 
 pytestmark = pytest.mark.real
 
@@ -153,8 +153,9 @@ def strikes(printer, random):
         )
 
         def check(text, before=before, struck=struck, after=after):
+            assert HIDDEN not in text or re.search("[/X]", text)
             # Typed strikes may run on into the next word, or be cut off.
-            text = " ".join(re.sub(rf"[/X]|(?<=[/X]\]){re.escape(HIDDEN)}", "", text).split())
+            text = " ".join(re.sub(f"[/X]|{re.escape(HIDDEN)}", "", text).split())
             assert text.startswith(f"{before} {CROSSED}") and text.count("]") == 1
             marked, rest = text.removeprefix(f"{before} {CROSSED}").split("]")
             assert struck in marked and (marked + rest).split() == f"{struck} {after}".split()
@@ -198,7 +199,8 @@ KINDS = prose, receipts_and_slides, tables, forms, strikes, stamps, numbers, scr
 
 
 @pytest.mark.parametrize("program", [LibreOffice, Chromium, Typst])
-def test_printed_pages_are_read_as_they_were_written(front, request, tmp_path, program):
+def test_printed_pages_are_read_as_they_were_written(front, request, tmp_path, monkeypatch, program):
+    furnish(tmp_path, monkeypatch)
     printer = program(request.getfixturevalue("browser") if program is Chromium else tmp_path)
     random = Random(SEED)
     cases = [(kind.__name__, *case) for _ in range(3) for kind in KINDS for case in kind(printer, random)]

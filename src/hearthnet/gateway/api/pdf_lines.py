@@ -9,8 +9,8 @@ import re
 import unicodedata
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
 from itertools import accumulate, groupby, islice, pairwise
 from operator import attrgetter
 from statistics import median
@@ -31,7 +31,7 @@ _SMALLEST = 0.45
 # The most columns of padding across a page.
 _COLUMNS = 200
 # Of so many cells at the end of a column of prose or at its start, so many go on with a sentence.
-_SAMPLE, _FLOWING = 20, 4
+_SAMPLE, _FLOWING = 40, 4
 # A fraction with a slanted bar, which is no power.
 _SLANTED = re.compile(r" ?\^\{(\d+)\}(?:[/\u2044]_\{(\d+)\}|\u2044(\d+))")
 
@@ -59,15 +59,16 @@ class Word:
 
 
 class _Cell:
-    def __init__(self, word: Word) -> None:
-        self.words, self.main, self.left, self.right = [word], word, word.left, word.right
+    def __init__(self, first: Word, *others: Word) -> None:
+        self.words, self.main, self.left, self.right = [first], first, first.left, first.right
         self.text, self.down = "", 0.0
+        for word in others:
+            self.add(word)
 
     def add(self, word: Word) -> None:
         self.words.append(word)
         self.right = max(self.right, word.right)
-        larger = word.size > 1.1 * self.main.size
-        if not word.loose and (self.main.loose or larger):
+        if not word.loose and (self.main.loose or word.size > 1.1 * self.main.size):
             self.main = word
 
     def distance(self, word: Word) -> float | None:
@@ -80,28 +81,34 @@ class _Cell:
         if min(rise, abs(word.base - last.base)) <= (2 if word.loose or main.loose else 1) * _LEVEL * small:
             return rise
         near = gap < _SPACE and word.left > self.right - 3 * large and word.left > main.left
-        return rise if near and rise <= _SHIFTED * large and small > _SMALLEST * large else None
+        pairs = ((abs(word.base - each.base), *sorted((each.size, word.size))) for each in (main, last))
+        shifted = any(far <= _SHIFTED * large and small > _SMALLEST * large for far, small, large in pairs)
+        return rise if near and shifted else None
 
     def spell(self) -> str:
-        main, text, script, mark, right, loose = self.main, "", "", "", self.left, False
+        main, parts = self.main, list[tuple[str, list[Word]]]()
         for word in self.words:
             rise, smaller = (main.base - word.base) / main.size, word.size < 0.9 * main.size
-            shifted = abs(rise) > (0.1 if smaller else _LEVEL) and not word.loose
-            opening = ("^{" if rise > 0 else "_{") * shifted
-            gap = (word.left - right) / main.size
-            text += "}" * (bool(script) and (opening != script or word.mark != mark))
-            text += "]" * (bool(mark) and word.mark != mark)
-            apart = word.spaced or word.loose or loose or gap > (0.1 if word.parted and not opening else 0.2)
-            apart |= gap < -1 and not opening
-            text += " " * (apart + (gap > _DOUBLE)) * bool(text)
-            if not (word.text == HIDDEN and text.rstrip().endswith(HIDDEN)):
-                text += (
-                    word.mark * (word.mark != mark)
-                    + opening * (opening != script or word.mark != mark)
-                    + word.text
-                )
-            script, mark, right, loose = opening, word.mark, word.right, word.loose
-        return (text + "}" * bool(script) + "]" * bool(mark)).rstrip()
+            level = word.loose or word.mark == FRAMED or abs(rise) <= (0.1 if smaller else _LEVEL)
+            script = "" if level else "^" if rise > 0 else "_"
+            if parts and parts[-1][0] and (script == parts[-1][0] or word.size < 0.9 * parts[-1][1][0].size):
+                parts[-1][1].append(word)  # A power may have a power.
+            else:
+                parts.append((script, [word]))
+        text, last = "", main
+        for mark, alike in groupby(parts, lambda part: max(each.mark for each in part[1])):
+            for at, (script, words) in enumerate(alike):
+                word = words[0]
+                gap = (word.left - last.right) / main.size
+                apart = word.spaced or word.loose or last.loose or gap > (0.1 if word.parted else 0.2)
+                spaces = (word.spaced or gap > 0.2 if script else apart or gap < -1) + (gap > _DOUBLE)
+                if not (word.text == HIDDEN and text.endswith(HIDDEN)):
+                    inner = script and _Cell(*(replace(each, mark="") for each in words)).spell()
+                    text += " " * spaces * bool(text) + mark * (not at)
+                    text += f"{script}{{{inner}}}" if script else word.text
+                last = words[-1]
+            text += "]" * bool(mark)
+        return text
 
 
 def is_backwards(text: str) -> bool:
@@ -123,7 +130,7 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
         if len(lines) > 1:  # It is a drop capital.
             first = min(lines, key=attrgetter("base"))
             capital.base, capital.size, capital.right = first.base, first.size, first.left
-    cells = _cells(words, divides)
+    cells = list(_cells(words, divides))
     for cell in cells:
         cell.text, cell.down = cell.spell(), cell.main.base
     _unfold(sorted((each for each in cells if each.main.order), key=lambda each: each.main.order), cells)
@@ -154,51 +161,38 @@ def _rows(cells: list[_Cell]) -> list[list[_Cell]]:
     return [sorted(row, key=attrgetter("left")) for row in sorted(rows + apart, key=lambda row: row[0].down)]
 
 
-def _cells(words: list[Word], divides: Callable[[Box], bool]) -> list[_Cell]:
+def _cells(words: list[Word], divides: Callable[[Box], bool]) -> Iterator[_Cell]:
     """A narrow gap ends a cell too, if it has a rule in it, or the next word is in line with another cell."""
-
-    def gather(ends: Callable[[_Cell, Word], bool]) -> list[_Cell]:
-        cells, bands = [], defaultdict[int, list[_Cell]](list)
-        for word in sorted(words, key=attrgetter("left")):
-            reach = range(int(word.base - 1.5 * word.size) // 16, int(word.base + 1.5 * word.size) // 16 + 1)
-            near = [
-                (far, each)
-                for band in reach
-                for each in bands[band]
-                if (far := each.distance(word)) is not None
-            ]
-            if near and not ends(cell := min(near, key=lambda pair: pair[0])[1], word):
-                cell.add(word)
-            else:
-                cells.append(cell := _Cell(word))
-                bands[int(word.base) // 16].append(cell)
-        return cells
-
-    def is_ruled(cell: _Cell, word: Word) -> bool:
-        middle = int(word.base - word.size / 3)
-        return word.left - cell.right > 1 and divides(
-            Box(int(cell.right), middle, int(word.left) + 1, middle + 1)
+    cells, bands = [], defaultdict[int, list[_Cell]](list)
+    for word in sorted(words, key=attrgetter("left")):
+        reach = min(1.5 * word.size, 200)
+        near = (
+            each
+            for band in range(int(word.base - reach) // 16, int(word.base + reach) // 16 + 1)
+            for each in bands[band]
         )
-
-    def is_in_line(cell: _Cell, word: Word) -> bool:
-        gap, spaces = word.left - cell.right, [b.left - a.right for a, b in pairwise(cell.words[-5:])]
-        # In a line of prose, all gaps are alike.
-        wide = gap > _SPACE * word.size and not (len(spaces) > 3 and gap < 1.5 * max(spaces))
-        return is_ruled(cell, word) or (
-            wide
-            and (gap > _DOUBLE * word.size or not word.spaced)
-            and not lines.isdisjoint(_sides(word.left, word.right))
-        )
-
-    cells = gather(is_ruled)
-    short = (each for each in cells if len(each.words) < 3)
-    lines = {
-        (side, at + slack)
-        for each in short
-        for side, at in _sides(each.left, each.right)
-        for slack in (-1, 0, 1)
-    }
-    return gather(is_in_line) if lines else cells
+        fitting = {each: far for each in near if (far := each.distance(word)) is not None}
+        cell, middle = min(fitting, key=fitting.__getitem__, default=None), int(word.base - word.size / 3)
+        if cell and not (
+            word.left > cell.right + 1
+            and divides(Box(int(cell.right), middle, int(word.left) + 1, middle + 1))
+        ):
+            cell.add(word)
+        else:
+            cells.append(cell := _Cell(word))
+            bands[int(word.base) // 16].append(cell)
+    short = (_sides(each.left, each.right) for each in cells if len(each.words) < 3)
+    lines = {(side, at + slack) for sides in short for side, at in sides for slack in (-1, 0, 1)}
+    for cell in cells:
+        gaps, start = [(b.left - a.right) / cell.main.size for a, b in pairwise(cell.words)], 0
+        # In a line of prose, all spaces are alike.
+        usual = median(gaps) if len(gaps) > 3 else 0
+        for at, (gap, word) in enumerate(zip(gaps, cell.words[1:], strict=True), 1):
+            wide = gap > (_DOUBLE if word.spaced else min(max(_SPACE, 2 * usual), 0.5))
+            if wide and not lines.isdisjoint(_sides(word.left, word.right)):
+                yield _Cell(*cell.words[start:at])
+                start = at
+        yield _Cell(*cell.words[start:])
 
 
 def _sides(left: float, right: float) -> list[tuple[int, int]]:

@@ -92,7 +92,13 @@ class Marks:
         centred = abs(lower.left + lower.right - upper.left - upper.right) < _REACH * size
         spare, stray = (bar.width - max(lower.width, upper.width)) / size, (whole.width - bar.width) / size
         if over and stray < _REACH and (beside or (centred and spare < 2 * _REACH and not ruled)):
-            text, base = f"[{one_line(over)} over {one_line(under)}]", beside.base if beside else y + size / 4
+            text, base = f"[{one_line(over)} over {one_line(under)}]", y + size / 4
+            line = [
+                each for each in self._near(whole) if whole.top < each.base - each.size / 3 < whole.bottom
+            ]
+            others = (each for each in line if each not in spanned and bar.shares(each.ink)[0] > -each.size)
+            if beside := beside or next(others, None):
+                base = beside.base
         elif ruled or over or spare > _REACH or lower.top - y > _UNDER * size:
             return False
         else:
@@ -167,7 +173,9 @@ def _mark_overlaps(words: list[Word]) -> None:
         ]:
             small, large = sorted((word, other), key=lambda each: each.size)
             (width, height), lowest = word.ink.shares(other.ink), min(word.ink.height, other.ink.height)
-            if width <= min(small.size / 4, small.ink.width - 1) or 2 * height <= lowest:
+            # A letter that is raised or lowered may be tucked in further.
+            least = 0.6 if abs(word.base - other.base) > small.size / 8 else 0.2
+            if width <= least * small.size or 2 * height <= lowest or "\u2044" in word.text + other.text:
                 continue
             if word.text == other.text and abs(word.left - other.left) < small.size / 4:
                 other.text = ""

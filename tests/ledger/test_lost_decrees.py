@@ -95,3 +95,30 @@ def test_relays_keep_a_witnesss_word_of_a_verdict_beyond_a_lost_hand_over_until_
     assert [BRANCH.decode(store.get(disk.FULLEST)).head.verdicts for store in stores] == [1] * 4
     show(rig, drafted(rig, [], forfeits=2))
     assert all(leased(rig.run(30).relays)) and not any(store.get(disk.FULLEST) for store in stores)
+
+
+def banned_beyond_a_hand_over(aware: int, **options) -> Witnessed:
+    """So many of ten hosts saw a ban that only a lost committee certified. They start after the signing."""
+    old = (rig := unrefereed()).disks()
+    rig.stop(rig.hosts[aware:])
+    hand_over(rig, rig.relays[0], 0)
+    make_a_verdict(rig, rig.hosts[:aware])
+    show(rig, drafted(roll_back(rig.run(15), old, []).run(5), [], **options))
+    return rig
+
+
+def test_a_host_confirms_no_recovery_that_loses_its_verdict_beyond_a_hand_over():
+    rig = banned_beyond_a_hand_over(aware=1, forfeits=1)
+    assert not any(leased(rig.go(rig.hosts[:5]).run(40).relays))
+    assert all("1 say that they have seen later blocks" in node.ledger.obstacle() for node in rig.relays)
+    # It may be lying, so it can't hold the recovery up by itself.
+    assert all(leased(rig.go(rig.hosts[5:6]).run(30).relays))
+
+
+@pytest.mark.parametrize(("aware", "witnesses"), [(10, 0), (2, 0), (2, 1)])
+def test_a_recovery_waits_for_more_hosts_than_may_collude_however_few_witnesses_it_takes(aware, witnesses):
+    rig = banned_beyond_a_hand_over(aware, forfeits=1, witnesses=witnesses)
+    assert not any(leased(rig.go(rig.hosts).run(40).relays))
+    assert all("--forfeit 2" in node.ledger.obstacle() for node in rig.relays)
+    show(rig, drafted(rig, [], forfeits=2, witnesses=witnesses))
+    assert all(leased(rig.run(30).relays))

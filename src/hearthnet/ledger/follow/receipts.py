@@ -32,7 +32,7 @@ class Receipts:
         """`head` is where the follower starts, with this many `verdicts`."""
         self._store = store
         _convert(store)
-        self._time = head.time
+        self._head = head
         self._newest: Branch | None = None
         self._covering: Head | None = None
         """The receipt of this chain that is kept only for a verdict or a revocation."""
@@ -46,12 +46,16 @@ class Receipts:
         """Until the node leaps, its newest head covers all that it adds to these."""
 
     @property
+    def newest_head(self) -> Head:
+        """The newest that the node has kept, in any run."""
+        return [self._head, *(each.head for each in _between(self._store, self._head.time))][-1]
+
+    @property
     def newest_time(self) -> int:
-        """That of the newest head that the node is known to have seen, in any run."""
-        stored = (each.head.time for each in _between(self._store, self._time))
+        """That of the newest head that the node is known to have seen."""
         # Guard: test_hosts_of_every_release_know_of_a_verdict_that_old_copies_of_the_relays_lack
-        # Without it: return max([self._time, *stored])
-        return max(self._time, self._verdict_time, *stored)
+        # Without it: return self.newest_head.time
+        return max(self.newest_head.time, self._verdict_time)
 
     def holds(self, head: Head) -> bool:
         return self._store.get(_key(head)) is not None
@@ -68,21 +72,21 @@ class Receipts:
 
         Returns a receipt from the same time that is not among them, and so is of another branch.
         """
-        block = Branch(head := heads[-1], proof)
-        passed = _between(self._store, self._time, head.time + 1) if self._stored_until > self._time else []
+        block, since = Branch(head := heads[-1], proof), self._head.time
+        passed = _between(self._store, since, head.time + 1) if self._stored_until > since else []
         spent = [each.head for each in passed if each.head in heads and not each.head.successor]
         count = verdicts + head.decrees
         if head.successor or spent or count > self._covered:
             dropped = {_key(each): None for each in (self._covering, *spent) if each}
             self._store.write(dropped | {_key(head): encode(block)})
             self._covering, self._covered = None if head.successor else head, count
-        self._newest, self._time = block, head.time
+        self._newest, self._head = block, head
         self._stored_until = max(self._stored_until, head.time)
         return next((each for each in passed if each.head not in heads), None)
 
     def on_leap(self, head: Head) -> None:
         """Nothing shows that the snapshot is chained to what came before."""
-        self._covering, self._covered, self._time = None, 0, head.time
+        self._covering, self._covered, self._head = None, 0, head
         self._loose_ends = None
 
     def give_up(self, recovery: Branch) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey, verify
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Head
+from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Head, Past
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Attend,
@@ -24,6 +24,7 @@ from hearthnet.ledger.records import Genesis
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
+from hearthnet.net.wire import encode
 
 # How many questions for receipts a host takes on one link in a second, and at once. Relays repeat open ones.
 # A link may bring as many messages that fail their check.
@@ -34,8 +35,8 @@ def link_subject(relay: bytes) -> bytes:
     return digest(b"attendance", relay)
 
 
-def testimony_subject(nonce: bytes, time: int, blank: bool = False) -> bytes:
-    return digest(b"testimony", nonce, u64(time), bytes([blank]))
+def testimony_subject(nonce: bytes, time: int, blank: bool = False, past: Past | None = None) -> bytes:
+    return digest(b"testimony", nonce, u64(time), bytes([blank]), encode(past))
 
 
 def receipt_subject(head: Head) -> bytes:
@@ -154,9 +155,9 @@ class Witness:
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:
-        time, blank = self._receipts.newest_time, self.is_blank
-        if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time, blank)):
-            link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher, blank)))
+        time, blank, past = self._receipts.newest_time, self.is_blank, self._receipts.newest_head.past
+        if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time, blank, past)):
+            link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher, blank, past)))
 
     def show(self, receipt: Branch) -> None:
         for link in self._keys:

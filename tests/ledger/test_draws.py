@@ -147,6 +147,20 @@ def test_seats_notice_newcomers_that_stop_after_they_have_renewed_and_seat_them_
     assert rig.run(200).serves_within(10) and len(roster.epoch.committee) == 13
 
 
+@pytest.mark.parametrize(("skew", "full"), [(0, True), (6, False), (-6, False)])
+def test_newcomers_that_cannot_vote_get_no_seats_until_they_can(skew, full):
+    rig = cluster_rig.Rig(6, followers=0, epoch_seconds=40).start().run(10)
+    guests, roster = [rig.invite_relay() for _ in range(3)], rig.relays[0].ledger.roster
+    for guest in guests:
+        guest.machine.skew, guest.machine.store.full = skew, full
+        guest.start()
+    assert rig.run(160).relays[0].ledger.leased() and roster.epoch.number == 4
+    assert len(roster.epoch.committee) <= 7  # The seventh seat costs nothing if it stays empty.
+    for guest in guests:
+        guest.machine.skew, guest.machine.store.full = 0, False
+    assert rig.world.run_until(lambda: len(roster.epoch.committee) == 9, 160)
+
+
 @pytest.mark.parametrize("trouble", ["slow links", "a short halt", "a long halt"])
 def test_newcomers_that_run_get_their_seats_despite_trouble_before_the_turn(trouble):
     rig = cluster_rig.Rig(6, followers=0, epoch_seconds=100).start().run(10)

@@ -99,6 +99,16 @@ def test_no_relay_asks_for_hosts_or_a_recovery_once_enough_have_answered():
     assert all(leased(rig.relays)) and not [each for each in said if " 0 more must" in (each or "")]
 
 
+@pytest.mark.parametrize(("waived", "resumes"), [(4, False), (5, True)])
+def test_waivers_at_over_two_thirds_of_the_seats_are_enough(waived, resumes):
+    """A power cut takes three quarters, which is six of seven."""
+    rig = Witnessed(7, hosts=6)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    left = rig.start().run(12).relays[:5]
+    wait_days(rig.stop(rig.nodes), 35).go(left).move_doors(rig.hosts[:1], left).run(20)
+    assert leased(waive(rig, left[:waived]).relays[:5]) == [resumes] * 5
+
+
 @pytest.mark.parametrize("left", [0, 1])
 def test_a_waiver_needs_one_host(left):
     rig = wait_days(halted_with(left), 35)

@@ -173,15 +173,22 @@ class Pulse:
         return relay == self._own or quiet < BEATS_VALID * self.interval(relay)
 
     def works(self, relay: bytes) -> bool:
-        """Whether its last heartbeat still holds, and says that it can vote."""
+        """Whether its last heartbeat still holds, and shows that it can vote."""
         beat = self._valid_beat(relay)
-        return relay == self._own or bool(beat and beat.able)
+        return relay == self._own or bool(beat and self._could_vote(beat))
+
+    def _could_vote(self, beat: _Beat) -> bool:
+        """A relay without a seat gets no heartbeats, so only we can tell that its clock is wrong."""
+        return (
+            beat.able
+            and abs(self._lead(beat) + 1000 * self.delay()) <= MAX_SKEW_MS + 1000 * USUAL_DELAY_SECONDS
+        )
 
     def is_silent(self, relay: bytes) -> bool:
         """Whether a relay has said nothing for longer than we can have been cut off without noticing.
 
         One that may be about to get a seat can't be given so long. For it, a fallen link is enough, and for
-        a newcomer the loss of its quick heartbeats.
+        a newcomer the loss of its quick heartbeats, or one which shows that it could not vote.
         """
         near = relay not in self._chain.seat_of and self._is_turn_near(LAST_BLOCKS)
         if near and (relay in self._lost or self._fails_trial(relay)):
@@ -201,7 +208,8 @@ class Pulse:
         # After a halt, a newcomer needs time to find that the ledger runs.
         settled = self._listening_since + self._chain.roster.parameters.lease_seconds
         owed = max(self._trials.get(relay, inf), settled, self._runtime.clock.recovered)
-        since = max(owed, self._heard.get(relay, 0))
+        unable = (beat := self._valid_beat(relay)) and not self._could_vote(beat)
+        since = owed if unable else max(owed, self._heard.get(relay, 0))
         return self._runtime.now() - since > BEATS_VALID * TRIAL_BEAT_SECONDS + 2 * self.delay()
 
     def _is_turn_near(self, blocks: int, since_head: float = 0) -> bool:

@@ -62,6 +62,8 @@ class Roll:
         """The answers of the seats that are no further on than we are."""
         self.bystanders: set[bytes] = set()
         """Relays without seats that may have gone on without us, until they show that they have not."""
+        self.waived = False
+        """Whether our operator has given the other seats up, after a long halt. A quorum is then enough."""
         self._caretakers = committee.recovery is not None
         self._seats = len(committee.keys)
         self._quorum = committee.quorum
@@ -171,7 +173,7 @@ class Roll:
         # Guard: test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block
         if self._unsettled or waited < WAIT_FOR_ALL_SECONDS:
             return seats
-        share = answers_enough(seats)
+        share = self._quorum if self.waived else answers_enough(seats)
         if waited < WAIT_FOR_FIVE_SIXTHS_SECONDS:
             share = max(share, 5 * seats // 6)
         # Only rejoining members can have lost a disk. This many is safe if all did, beside the colluders.

@@ -1,6 +1,8 @@
 """What a founder's words are taken to mean, and when they are refused before a vote is cast."""
 
 import argparse
+import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -10,9 +12,9 @@ from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.founders import Aye
 from hearthnet.ledger.gate import Gate
 from hearthnet.ledger.records import Role, Standing, Verdict
-from hearthnet.ledger.roster import Judged, Listed, Roster, Voted
+from hearthnet.ledger.roster import Judged, Listed, Roster, Upgrade, Voted
 from hearthnet.ledger.state.book import genesis_image
-from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel, Privacy
+from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel, Privacy, UpgradeTo
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
@@ -91,3 +93,20 @@ def test_a_person_is_asked_only_before_beginning_a_further_vote_for_private(rost
         votes._private(roster)
     open_vote(roster, order := votes._private(roster))
     assert votes._private(roster) == order == Privacy(True, 5000) and not replies
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(
+    ("meanwhile", "said"),
+    [(Upgrade(running="99.0.0"), "too late"), (Upgrade(), "no upgrade is waiting"), (None, "did not take")],
+)
+def test_a_vote_that_is_overtaken_is_not_reported_as_carried(roster, meanwhile, said):
+    async def commits(_):
+        roster.apply([meanwhile] if meanwhile else [])
+        return False
+
+    roster.apply([Upgrade(voted="99.0.0")])
+    visitor = Mock(catch_up=AsyncMock(), commits=commits)
+    visitor.ledger.roster, visitor.folder.operator.id = roster, min(roster.founders.active)
+    with pytest.raises(SetupError, match=said):
+        asyncio.run(votes._cast(UpgradeTo(""), visitor))

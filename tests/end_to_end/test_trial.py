@@ -46,6 +46,17 @@ def test_a_build_that_cannot_read_a_relays_floor_fails(net, tmp_path):
     assert "floor can't be read" in trouble(Path(net.relays[0].dir), later_build(tmp_path, EDITS | edit))
 
 
+@pytest.mark.parametrize(("role", "lost"), [("relay", "state/ledger.sqlite"), ("host", "state/totals.json")])
+def test_after_the_switch_a_trial_passes_what_a_start_would_mend(net, tmp_path, role, lost):
+    """The old program no longer runs, so nothing else would."""
+    source = net.relays[0] if role == "relay" else net.hosts[0]
+    folder, program = shutil.copytree(source.dir, tmp_path / role), later_build(tmp_path / "later")
+    (folder / lost).write_bytes(b"")
+    assert trouble(folder, program)
+    programs.note_switch(Folder(folder), LATER)
+    assert not trouble(folder, program)
+
+
 @pytest.mark.parametrize("name", ["secrets", "invitation"])
 def test_a_build_that_cannot_read_a_secret_fails_without_seeing_it(net, tmp_path, name):
     folder = shutil.copytree(net.hosts[0].dir, tmp_path / "host")

@@ -101,6 +101,22 @@ def test_founders_can_call_off_or_replace_an_upgrade_and_no_word_carries_over(in
     assert rig.follower.upgrade == Upgrade(voted=instead)
 
 
+@pytest.mark.parametrize("stale", ["", "99.2.0"])
+@pytest.mark.parametrize("switches", [False, True])
+def test_votes_against_one_release_do_not_count_against_the_next(stale, switches):
+    rig = voted()
+    *early, last = rig.present[: rig.roster.founders.threshold]
+    rig.block(*(rig.signed(name, Decree(rig.time, UpgradeTo(stale))) for name in early))
+    if switches:
+        prepare(rig, rig.present)
+        rig.next_epoch()
+        assert not any(rig.follower.ayes.values())
+    rig.decree(UpgradeTo(LATEST))
+    rig.block()
+    assert rig.block(rig.signed(last, Decree(rig.time, UpgradeTo(stale)))).used
+    assert rig.follower.upgrade.voted == LATEST
+
+
 def test_a_node_can_take_its_word_back_but_not_often():
     rig = voted()
     prepare(rig, ["r0"])

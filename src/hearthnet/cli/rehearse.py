@@ -4,7 +4,9 @@
 `look DIR` follows the ledger from a folder's checkpoint, and prints the release that its network runs.
 
 A copy's start is the real one, but for what the running node holds: its addresses, memory and GPU. A real
-start warns of what it has to do without, such as a file that it can't read. Here any warning is a failure.
+start warns of what it has to do without, such as a file that it can't read. Here any warning is a failure,
+since the old program would have mended what it can't read itself. After the switch it no longer runs, so
+whatever starts then passes.
 """
 
 import argparse
@@ -71,9 +73,10 @@ def run(args: argparse.Namespace) -> int:
     os.environ["HF_HUB_OFFLINE"] = "1"  # The hub's client reads this when it is imported.
     logging.getLogger("hearthnet").addHandler(warned := BufferingHandler(sys.maxsize))
     folder.lock.take()
-    named(folder), switched_to(folder)  # A real start reads these to see whether it must give way.
-    system.run(_start(folder))
-    if warned.buffer:
+    named(folder)  # A real start reads this and the next to see whether it must give way.
+    strict = switched_to(folder) != RELEASE
+    system.run(_start(folder, strict))
+    if strict and warned.buffer:
         raise SetupError(warned.buffer[0].getMessage())
     print(RELEASE)
     return 0
@@ -87,7 +90,7 @@ async def _look(visitor: Visit) -> str:
     return ledger.roster.upgrade.running
 
 
-async def _start(folder: Folder) -> None:
+async def _start(folder: Folder, strict: bool) -> None:
     """Only a relay gets a turn of the loop. In one, a host could begin to fetch the models that it judges."""
     with ExitStack() as stack:
         service = stack.enter_context(closing(_open(folder, stack)))
@@ -96,7 +99,7 @@ async def _start(folder: Folder) -> None:
             await wait_until(lambda: ledger.loaded or bool(ledger.failure), RUN_SECONDS)
             if not ledger.loaded:
                 raise SetupError(ledger.failure or "its ledger process did not start")
-            if not ledger.height and checkpoints.read(folder.genesis, folder.checkpoint)[0].height:
+            if strict and not ledger.height and checkpoints.read(folder.genesis, folder.checkpoint)[0].height:
                 raise SetupError("it can't read the stored ledger")
         service.status()
         service.details()

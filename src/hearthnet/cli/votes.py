@@ -266,7 +266,6 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
             raise SetupError(
                 f"that node {'has been dropped for good' if found.barred else 'is not a member'}"
             )
-    seemed_done = _seems_done(order, roster)
     signed, counted, carried = order_digest(order), [], set()
 
     def note(changes: Sequence[Change] | None) -> None:
@@ -282,14 +281,7 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
         if await visitor.commits(lambda roster: counted or signed in carried):
             break
     else:
-        if seemed_done:
-            raise SetupError(_EXPELLED)
-        if not (_needless(order, roster) or _seems_done(order, roster)):
-            unseen = _UNSEEN_REFUSALS.get(type(order), "")
-            raise SetupError(
-                f"the ledger did not take the vote. It takes {unseen}only one of a founder's at a time; "
-                "check its arguments, or try again in a minute"
-            )
+        raise SetupError(_why_untaken(order, roster))
     if not counted or {signed, counted[0].order} & carried:
         if isinstance(order, AddModel):
             await asyncio.sleep(NAMING_BLOCKS * roster.parameters.block_seconds)
@@ -302,6 +294,17 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
+
+
+def _why_untaken(order: Order, roster: Roster) -> str:
+    if isinstance(order, UpgradeTo) and is_later(roster.upgrade.running, RELEASE):
+        return f"it is too late, since the network has switched to release {roster.upgrade.running}"
+    if reason := _EXPELLED if _seems_done(order, roster) else _needless(order, roster):
+        return reason
+    return (
+        f"the ledger did not take the vote. It takes {_UNSEEN_REFUSALS.get(type(order), '')}only one of a "
+        "founder's at a time; check its arguments, or try again in a minute"
+    )
 
 
 async def _after_privacy(order: Privacy, visitor: Visit) -> str:

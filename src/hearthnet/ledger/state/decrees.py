@@ -46,6 +46,8 @@ _MODEL_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._:/+-]{{0,{_LONGEST_NAME - 1}}
 
 assert (MAX_MODELS + 2) * (_LONGEST_NAME + 2) <= MAX_TRANSACTION_BYTES, "a member can name all that it lacks"
 
+UPGRADE_WORDS = _UPGRADE, _CANCEL = "upgrade ", "cancel-upgrade"
+
 
 def model_fault(model: Model) -> str | None:
     """What is wrong with a model's description, if anything."""
@@ -92,7 +94,7 @@ def words(order: Order) -> str:
         case SetParameter(name, value):
             return f"set {name}={value}".removesuffix(".0")
         case UpgradeTo(release):
-            return f"upgrade {release}" if release else "cancel-upgrade"
+            return _UPGRADE + release if release else _CANCEL
         case Reserve(name, tag, text):
             verb = "release" if text is None else "reserve" if text else "block"
             return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Set
 from hearthnet.ledger import readiness
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, Roster, Upgrade
-from hearthnet.ledger.state import membership
+from hearthnet.ledger.state import membership, votes
 from hearthnet.ledger.state.draft import Draft
 from hearthnet.ledger.state.transactions import FRESH_MS, Prepared
 
@@ -53,6 +53,7 @@ def if_ready(draft: Draft, gone: Set[bytes]) -> list[Node]:
     hosts = (host for host, _ in draft.hosts() if host.sealing_key)
     membership.withdraw(draft, [host for host in hosts if not readiness.is_ready(roster, host)])
     draft.emit(Upgrade(running=roster.upgrade.voted))
+    votes.drop_upgrades(draft)
     return []
 
 

@@ -8,6 +8,8 @@ Invariants:
 - A vote can be withdrawn, and lapses in four weeks. So no one completes what the rest no longer want.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
@@ -15,7 +17,15 @@ from hearthnet.ledger.founders import Aye
 from hearthnet.ledger.roster import Carried, Voted
 from hearthnet.ledger.state import decrees, membership
 from hearthnet.ledger.state.draft import Ballot, Draft
-from hearthnet.ledger.state.transactions import Decree, Expel, Order, Restrict, RetireModel, Retract
+from hearthnet.ledger.state.transactions import (
+    Decree,
+    Expel,
+    Order,
+    Restrict,
+    RetireModel,
+    Retract,
+    UpgradeTo,
+)
 from hearthnet.net.wire import encode
 
 AWAY_SECONDS = decrees.VOTE_SECONDS
@@ -49,6 +59,13 @@ def cast(draft: Draft, signer: bytes, decree: Decree) -> None:
     if len(draft.roster.voters_for(aye.order)) >= draft.roster.founders.threshold:
         draft.emit(Carried(aye.order))
         decrees.enact(draft, order)
+        if isinstance(order, UpgradeTo):
+            drop_upgrades(draft)
+
+
+def drop_upgrades(draft: Draft) -> None:
+    """Call this when the release that is waiting changes. Open votes were to replace or cancel that one."""
+    _keep(draft, lambda aye: not aye.words.startswith(decrees.UPGRADE_WORDS))
 
 
 def retract(draft: Draft, signer: bytes, body: Retract) -> None:
@@ -84,6 +101,10 @@ def _drop_lapsed(draft: Draft, epoch_ends: bool = False) -> None:
     def is_open(aye: Aye) -> bool:
         return not ((epoch_ends and aye.epoch <= last_stale) or 0 < aye.time < oldest)
 
+    _keep(draft, is_open)
+
+
+def _keep(draft: Draft, is_open: Callable[[Aye], bool]) -> None:
     for voter, ayes in sorted(draft.roster.ayes.items()):
         fresh = tuple(filter(is_open, ayes))
         if fresh != ayes:

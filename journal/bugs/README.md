@@ -99,6 +99,13 @@ for another bug.
 
 ## Fixed
 
+- [A recovery lost a ban that lay behind a change of committee](recovery_loses_a_ban_behind_a_change_of_committee.md)
+- [Founders who had missed a switch recovered the old ledger](founders-who-missed-a-switch-forked-the-ledger.md)
+- [Newcomers that could not vote were seated](newcomers_that_cannot_vote_are_seated.md)
+- [A waiver took three quarters of the seats](waiver_needs_three_quarters.md)
+- [Votes against one release called off another](old_votes_cancel_a_later_upgrade.md)
+- [A late `cancel-upgrade` said that it had carried](late_cancel_is_reported_as_carried.md)
+- [A relay that was restored after a switch could not be upgraded](restored_relay_cannot_be_upgraded.md)
 - [After an early `doctor`, the upgrade forgot who had read](early_doctor_makes_the_upgrade_forget_readers.md)
 - [Commands went round a proxy that the gateway had from its environment](commands_go_round_a_proxy_from_the_environment.md)
 - [A node that lacked the network's release forgot a new `proxy`](late_node_forgets_a_new_proxy.md)

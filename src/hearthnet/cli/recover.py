@@ -32,6 +32,7 @@ from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch
 from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
+from hearthnet.ledger.seating import Rule
 from hearthnet.net.link import LATER_VERSION
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
@@ -203,6 +204,7 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     _check_losses(args, folder, halt, args.forfeit)
     others = [relay for relay in halt.roster.relays() if relay.id != folder.key.id]
     gone, unasked = await _gone(visitor, others, args.gone)
+    await _check_release(visitor, halt.roster, gone, args.gone)
     ids, now = [relay.id for relay in gone], int(visitor.runtime.wall() * 1000)
     known = _known_recoveries(args, folder, halt)
     earlier = recovery.with_forerunners(known.values()).union(args.give_up)
@@ -233,6 +235,7 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
     _check_agreed(args, draft)
     named = [relay for relay in halt.roster.relays() if relay.id in draft.gone]
     gone, unasked = await _gone(visitor, named, args.gone)
+    await _check_release(visitor, halt.roster, gone, args.gone)
     if alive := [relay.id.hex()[:16] for relay in named if relay not in gone and relay not in unasked]:
         raise SetupError(
             f"it names as gone relays that answer; to agree to that, add --gone {' '.join(alive)}"
@@ -279,6 +282,7 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         halt = _Halt.of(own)
         halt = shown if shown and shown.height > halt.height else halt
         _check_current(visitor, halt, whole)
+        await _check_release(visitor, halt.roster)
         _check_losses(args, folder, halt, whole.forfeits)
         _check_listed(whole, _known_recoveries(args, folder, halt))
         await _write(folder, partial(recovery.install, folder.genesis, store, whole, now=time.time()))
@@ -291,6 +295,7 @@ async def _waive(args: argparse.Namespace, visitor: Visit) -> None:
     await _look(visitor, _LAST_LOOK_BLOCKS)
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
+        await _check_release(visitor, own.roster)
         _check_losses(args, folder, _Halt.of(own), 0)
         await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time()), empty_hosts))
     print(
@@ -477,16 +482,30 @@ async def _gone(
     others = {id: address for id, address in others.items() if id not in unasked}
     up = await asyncio.gather(*(answers(visitor.runtime, address, id) for id, address in others.items()))
     alive = set(compress(others, up))
-    # After a switch to another wire format, no witness could ever stop a recovery of the old ledger.
-    said = await ask_relays(visitor.runtime, {id: others[id] for id in others.keys() - alive}, WantReport())
-    if later := sorted(id.hex()[:16] for id, reply in said.items() if str(reply).startswith(LATER_VERSION)):
-        raise SetupError(
-            f"these relays say that they run a later release: {' '.join(later)}. If the network has switched "
-            "to it, a recovery would split it for good, so ask their operators. Install that release, and "
-            "run: hearthnet upgrade PROGRAM. Only if it has not, name them with --gone"
-        )
     gone = [relay for relay in relays if relay.id not in alive and relay.id not in unasked]
     return gone, [relay for relay in relays if relay.id in unasked]
+
+
+async def _check_release(
+    visitor: Visit, roster: Roster, gone: Sequence[Node] = (), named: Sequence[str] = ()
+) -> None:
+    """After a switch to another wire format, no witness could ever stop a recovery of the old ledger.
+
+    Nothing proves a relay's word, so founders can overrule as many as may collude.
+    """
+    listed = visitor.permitted({relay.id: relay.address for relay in roster.relays()})
+    said = await ask_relays(visitor.runtime, listed, WantReport())
+    later = sorted(id for id, reply in said.items() if str(reply).startswith(LATER_VERSION))
+    # Guard: test_no_option_overrules_more_relays_than_may_collude_that_name_a_later_release
+    # Without it: certain = False
+    certain = len(later) > max(1, Rule.of(roster).colluders)
+    if certain or any(it.id in later and not it.id.hex().startswith(tuple(named)) for it in gone):
+        raise SetupError(
+            f"these relays say that they run a later release: {' '.join(id.hex()[:16] for id in later)}. If "
+            "the network has switched to it, a recovery would split it for good, so ask their operators. "
+            "Install that release, and run: hearthnet upgrade PROGRAM. If it has not, "
+            + ("recover with that release" if certain else "name them with --gone")
+        )
 
 
 def _unasked(visitor: Visit, relays: Sequence[Node]) -> str:

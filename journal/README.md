@@ -248,6 +248,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Ageing a benchmark](ageing-a-benchmark.md) | `--age` replays only what could list a text, and how that compares with waiting |
 | [Comparing releases](comparing-releases.md) | Run 0.3.0 and 0.4.0 in turn on one machine, and the figures of earlier commits |
 | [The peak among colluders](the-peak-among-colluders.md) | Thirty minutes with nothing switched off: the tail, heavy users and epoch turns |
+| [Counting what requests cost](counting-what-requests-cost.md) | Large bodies wait unread, and the heaviest program gives way at bytes and at sockets |
+| [Room on the way back](room-on-the-way-back.md) | Limit answers with logprobs by how late their frames come, which echoes don't show |
 | [Gateways short of CPU](gateways-short-of-cpu.md) | Work off late timers in stretches, time the uplink without our own delays, and put off hand-overs |
 | [Thirty thousand hosts](thirty-thousand-hosts.md) | Hosts that share a follower, a block too slow to commit, and tunnels that filled |
 | [Judging promises](judging-from-outside.md) | Record what users see, and judge only the record |

@@ -25,7 +25,6 @@ for another bug.
 
 ## Partly fixed
 
-- [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -99,6 +98,17 @@ for another bug.
 
 ## Fixed
 
+- [Large requests killed a gateway with 1 GB](large_requests_take_all_memory.md)
+- [Refused requests piled up in a gateway's memory](refused_pictures_pile_up_in_memory.md)
+- [A host kept each prompt that it declined](declined_prompts_pile_up_on_hosts.md)
+- [Idle connections took all of a gateway's files](refused_clients_keep_every_socket.md)
+- [A stalled upload never met its deadline](stalled_upload_outlives_its_deadline.md)
+- [One long chat jammed every host](one_long_chat_jams_every_host.md)
+- [One long completion made other queries late](long_completion_makes_other_queries_late.md)
+- [A large reply with logprobs made other queries late](logprobs_make_other_queries_late.md)
+- [A batch with logprobs filled a slow downlink, and looked like an outage](logprobs_on_a_slow_link_fake_an_outage.md)
+- [One user's logprobs filled slow relays, and others were refused](one_users_logprobs_get_other_users_refused.md)
+- [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [A recovery lost a ban that lay behind a change of committee](recovery_loses_a_ban_behind_a_change_of_committee.md)
 - [Founders who had missed a switch recovered the old ledger](founders-who-missed-a-switch-forked-the-ledger.md)
 - [Newcomers that could not vote were seated](newcomers_that_cannot_vote_are_seated.md)

@@ -1,6 +1,6 @@
 # A stalled disk stops a node
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Two runs of CI failed on a source that had just passed. In `test_partitions.py`, seven queries on five
 gateways ended 1.1 to 5.6 s after their deadlines, six of them within one half minute. In the second run
@@ -30,8 +30,8 @@ event loop:
 | Every node | Each line of its log. A pipe that nobody reads, or Ctrl-S in its terminal, stopped it for good | A thread writes it |
 | Every follower | At each block, it looked for stored heads that are dated after its own | It knows that there are none |
 | The lab's recorder | Each event, so that it timed queries late | A thread writes them |
-| A gateway | Its stored heads, when it starts, or relays ask for them after their restart | Open |
-| A host | Its totals, after new work | Open. They are saved before they are shown, on purpose |
+| A gateway | Its stored heads, when it starts, or relays ask for them after their restart | It keeps a copy of its store in memory, as hosts now do |
+| A host | Its totals, after new work | A thread saves them. A reply that shows them waits for it, for up to a second |
 | The lab | The file that tells a node of a fault | Left, since it is written only a few times a run |
 
 **The log.** A plain queue would lose the last lines before a crash, which are the ones that matter. So the caller waits
@@ -41,6 +41,10 @@ dropped.
 **A tester's finding.** The first version used a `ThreadPoolExecutor`, and a tester, a model, showed that it could freeze a node for good. All executors share one lock in `submit`.
 If the garbage collector runs there, and frees something that logs, as asyncio's failed tasks do, the line waits for the lock that its own thread holds. `SimpleQueue.put` may be entered twice, so the log uses that.
 A relay's ledger process still writes its own log directly. It has three lines, all for damage or bugs.
+
+**The store.** Noting each read showed more than the heads: a gateway also read at each checkpoint, on waking, and at each verdict. So `Resident` copies all of a follower's store, which spares a cache for each reader.
+Memory so grows with the store, by the heads of past committees and the verdicts. Damage to the file is found at a write or the next start, and no longer by a read. A host still looks on its loop for the files by which
+its owner pauses it or changes its settings, which the kernel's cache answers.
 
 **CI.** Its tests on real processes assume a disk that syncs within a second or two, and ran beside builds and
 conversions that write gigabytes. They now run by themselves, after a `sync`. No test's limit, load or seed changed, but

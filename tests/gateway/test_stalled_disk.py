@@ -1,13 +1,16 @@
 """A store is read on the event loop, so a read that waits for a stalled disk makes every query late."""
 
+import random
+
 import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.models.request import Message, Request
+from hearthnet.net.store import MemoryStore, Resident
 
 
-def reads_of_its_store(network, monkeypatch):
-    store, reads = network.gateway.runtime.store, []
+def reads_of_its_store(network, monkeypatch, node=None):
+    store, reads = (node or network.gateway).runtime.store, []
 
     def noting(read):
         return lambda *words: reads.append(words) or read(*words)
@@ -28,14 +31,25 @@ def test_a_gateway_follows_the_ledger_and_answers_without_reading_its_disk(monke
     assert reads == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It reads the heads that it can show to relays")
 def test_nor_does_it_read_it_when_its_relays_have_restarted(monkeypatch):
     network = Network(seed=1, relays=10, hosts=8).start()
     reads = reads_of_its_store(network, monkeypatch)
+    a_hosts = reads_of_its_store(network, monkeypatch, next(iter(network.hosts.values())))
     for relay in network.relays:
         network.machines[relay].crash()
     network.world.run(30)
     for relay in network.relays:
         network.restart(relay)
     network.world.run(30)
-    assert reads == []
+    assert reads == a_hosts == []
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_its_copy_in_memory_reads_as_the_store_does(seed):
+    draw, store = random.Random(seed), MemoryStore(None)
+    store.write({b"c": b"from before"})
+    copy, keys = Resident(store), [bytes([letter]) for letter in b"abcdefgh"]
+    for _ in range(200):
+        copy.write({key: draw.choice([None, b"", draw.randbytes(2)]) for key in draw.sample(keys, 2)})
+        span = draw.choice(keys), draw.choice(keys), draw.randrange(1, 9)
+        assert copy.scan(*span) == store.scan(*span) and copy.get(span[0]) == store.get(span[0])

@@ -175,6 +175,9 @@ class _Flow:
         stays = in_reach and self.cause in _OWN and self.trend.is_steady(clock)
         stale = self.trend.is_stale(since - query.intake_seconds, since)
         limits = [0 if stale else seconds if stays else seconds / 2]
+        # Its answers end in waves, so it shows no pace. Each waits for as long as one could still be served.
+        if self.cause is refusals.DOWNLINK_FULL and self.needed and not stale:
+            limits = [seconds * max(0.5, 1 - 2 * self.needed)]
         # Some costs show only once an answer ends, so a long queue that is let in together doubles them.
         if self.trend.grows(clock):
             limits.append(max(SLOW_SECONDS, seconds * (1 - 2 * self.needed)))

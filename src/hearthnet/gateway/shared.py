@@ -7,6 +7,7 @@ from typing import Protocol
 from hearthnet.audit.auditor import Auditor
 from hearthnet.gateway import refusals
 from hearthnet.gateway.deadlines import Deadlines
+from hearthnet.gateway.downlink import Downlink
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.setbacks import OUTAGES, Setbacks
 from hearthnet.ledger.follow.follower import Follower
@@ -38,6 +39,7 @@ class Services:
     beat: Beat
     unready: Callable[[str], Failure | None]
     setbacks: Setbacks
+    downlink: Downlink
     counters: dict[str, float]
     open: dict[OpenQuery, None] = field(default_factory=dict)
 

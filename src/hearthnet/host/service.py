@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from hearthnet.audit.abstention import Abstention
 from hearthnet.host.core import Host
@@ -206,6 +207,13 @@ class HostService(ListedService):
         super().add_routes(app)
         app.router.add_post("/{switch:pause|resume}", self._switch, name=OWNERS_BUTTON)
         app.router.add_get("/doors", self._doors)
+        app.middlewares.append(self._once_saved)
+
+    @web.middleware
+    async def _once_saved(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        reply = await handler(request)
+        await self._totals.saved()
+        return reply
 
     async def _doors(self, request: web.Request) -> web.Response:
         linked, relays = self._host.doors.relay_links.open, self._host.ledger.roster.relays()
@@ -254,7 +262,7 @@ class HostService(ListedService):
     def close(self) -> None:
         self._rests.close()
         self._count()
-        self._totals.save()
+        self._totals.close()
         self._engines.close()
 
     def status(self) -> dict[str, Any]:

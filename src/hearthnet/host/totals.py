@@ -1,16 +1,21 @@
 """What a host has given, and what that has cost its owner, over all its runs."""
 
+import asyncio
 import contextlib
 import logging
 import time
 from collections import Counter
 from collections.abc import Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_json, write_json
 
 log = logging.getLogger(__name__)
+
+# How long a reply that shows them waits for a disk that has stalled.
+PATIENCE_SECONDS = 1.0
 
 
 class Totals:
@@ -20,6 +25,8 @@ class Totals:
         self._path = path
         self._last_run: Mapping[str, float] = {}
         self.sums: dict[str, float] = {}
+        self._thread = ThreadPoolExecutor(1, "totals")
+        self._saving: Future[None] = self._thread.submit(lambda: None)
         try:
             if exists(path):
                 self.sums = read_json(path, dict[str, float], "a host's totals")
@@ -29,7 +36,7 @@ class Totals:
     def update(self, this_run: Mapping[str, float], now: time.struct_time) -> None:
         """`this_run` has figures that have only grown since the process started.
 
-        New work is saved at once, so that a kill takes back none that the owner has been shown.
+        New work is saved at once, in a thread, since a stalled disk would stop every answer.
         """
         sums, day = self.sums, now.tm_year * 1000 + now.tm_yday
         if sums.get("day") != day:
@@ -42,8 +49,23 @@ class Totals:
             self.save()
 
     def save(self) -> None:
+        self._saving.cancel()
+        self._saving = self._thread.submit(self._write, dict(self.sums))
+
+    async def saved(self) -> None:
+        """Await this before showing them, so that a kill takes back nothing that the owner has seen."""
+        if not self._saving.done():
+            await asyncio.wait(
+                [asyncio.wrap_future(self._thread.submit(lambda: None))], timeout=PATIENCE_SECONDS
+            )
+
+    def close(self) -> None:
+        self.save()
+        self._saving.result()
+
+    def _write(self, sums: dict[str, float]) -> None:
         with contextlib.suppress(SetupError):
-            write_json(self._path, self.sums, durable=False)
+            write_json(self._path, sums, durable=False)
 
     def lines(self) -> list[str]:
         sums = Counter(self.sums)

@@ -23,7 +23,7 @@ from pathlib import Path
 from hearthnet.net.paths import mode_of
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sqlite_file import StoreError, checked, damage, is_damage, open_for_writing, with_checksum
-from hearthnet.net.store import Batch, apply_batch
+from hearthnet.net.store import AFTER_ALL_KEYS, Batch, apply_batch
 
 log = logging.getLogger(__name__)
 
@@ -34,8 +34,6 @@ LOG_PAGES, SLOW_LOG_PAGES = 1000, 32_000
 SLOW_SECONDS = 1.0
 # On a slow disk, a write for which no one waits is held this long, to share the next vote's sync.
 SHARING_SECONDS = 0.5
-# Keys begin with a word.
-_AFTER_ALL_KEYS = b"\xff"
 
 
 class SqliteStore:
@@ -97,7 +95,7 @@ class SqliteStore:
 
     def set_aside(self, batch: Batch) -> None:
         """Only the first call leaves a file, since what a later one deletes came from peers in this run."""
-        rows = dict(self.scan(b"", _AFTER_ALL_KEYS, 2**62))
+        rows = dict(self.scan(b"", AFTER_ALL_KEYS, 2**62))
         if self._was_set_aside or self._misread or self._damaged:
             self.write(batch)
             return

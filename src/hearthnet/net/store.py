@@ -1,5 +1,6 @@
 """What a core may know of its disk: an ordered map of bytes, changed in atomic batches."""
 
+from bisect import bisect_left, insort
 from collections.abc import Callable, Mapping, MutableMapping
 from typing import Protocol, TypeVar
 
@@ -10,6 +11,9 @@ V = TypeVar("V")
 
 Batch = Mapping[bytes, bytes | None]
 """Keys and their new values. None deletes."""
+
+# Keys begin with a word.
+AFTER_ALL_KEYS = b"\xff"
 
 
 class Store(Protocol):
@@ -64,6 +68,47 @@ class MemoryStore:
 
     def watch_loss(self, watcher: Callable[[], object]) -> None:
         """Memory isn't checked for damage."""
+
+
+class Resident:
+    """Another store, with a copy in memory. So no read waits for a disk. Nothing else may write to that."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.watch_loss = store.watch_loss
+        store.watch_loss(self._load)
+        self._load()
+
+    @property
+    def misread(self) -> bool:
+        return self._store.misread
+
+    def get(self, key: bytes) -> bytes | None:
+        return self._items.get(key)
+
+    def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        first, end = bisect_left(self._keys, start), bisect_left(self._keys, stop)
+        return [(key, self._items[key]) for key in self._keys[first : min(end, first + limit)]]
+
+    def write(self, batch: Batch, durable: Callable[[], object] | None = None) -> None:
+        self._apply(batch)
+        self._store.write(batch, durable)
+
+    def set_aside(self, batch: Batch) -> None:
+        self._apply(batch)
+        self._store.set_aside(batch)
+
+    def _load(self) -> None:
+        self._items = dict(self._store.scan(b"", AFTER_ALL_KEYS, 2**62))
+        self._keys = list(self._items)
+
+    def _apply(self, batch: Batch) -> None:
+        for key, value in batch.items():
+            if value is None and key in self._items:
+                del self._keys[bisect_left(self._keys, key)]
+            elif value is not None and key not in self._items:
+                insort(self._keys, key)
+        apply_batch(self._items, batch)
 
 
 def apply_batch(items: MutableMapping[K, V], batch: Mapping[K, V | None]) -> None:

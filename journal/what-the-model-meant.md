@@ -31,7 +31,7 @@ So a token tells a quote from a mark where there is one. Without one, only what 
 The first call of a request that requires one is still forced. Further ones are not.
 
 With no token, a call that the request quotes can't be told from one that the model means. We fail every optional call of such a model while the request has the opening, and one of its
-tools' names within 100 characters. Failing whenever the bare tag is quoted would end all calls in a conversation that once mentioned it. Failing only an identical call would miss one that the model corrects as it copies.
+tools' names in the JSON or the 100 characters that follow. Failing whenever the bare tag is quoted would end all calls in a conversation that once mentioned it. Failing only an identical call would miss one that the model corrects as it copies.
 
 ## Marks
 
@@ -50,15 +50,17 @@ Our first choice was a lone surrogate, which no text can hold. It passed every t
 Within a number or a free string the mask allows anything. Just after one, it allows whatever can't be JSON. The answer then ends at once, and fails.
 What is JSON of the wrong shape is still denied, so keys, types and listed strings are forced as before.
 
-The gateway mends three slips, each with one reading: leading zeros, raw control characters, and a comma between a number and `}`.
+The gateway mends three slips, each with one reading: leading zeros, raw control characters, and a comma before `}`.
 That last one is our own doing. Only the next token shows whether `1,` begins 1,250, so the comma must be allowed even where no key may follow.
+
+We first allowed it only after a number, for fear that a model which wants another key would be pushed into a failure. That was backwards. Denied the comma after its last string, SmolLM2 wrote on inside the string.
+Of 24 requests that tempt it to add a key, 22 fitted under 0.7.0, 15 with that design, and 24 with a comma allowed after any value.
 
 | Considered | Why not |
 |---|---|
 | Fail all that isn't JSON, and mend nothing | Every copied 09 and each raw line break would fail |
 | Read 1,250 as 1250 | Half the world means 1.25 |
 | Double a lone backslash | `C:\new\main` has an escape and a lone one, and the first may have been shown |
-| Allow a comma after an object's last string | A model that wants another key would be pushed towards a failure. So `"5", or so"` is still cut at its quote, in the last string of a closed object |
 | Fail where the mask denies a likely token | [Tried before](masks.md#what-to-mask). It needs a new signed fact and a tolerance |
 
 A text whose unescaped quote leaves well-formed JSON, as in `"a", "b"`, can't be told from that JSON by anyone.
@@ -70,6 +72,28 @@ Giving the common form only to tools with free text would have kept 110 lines fo
 to keep the model from beginning one, and to fail the answer if it does.
 
 **The cost in quality is unknown.** We meant to compare it with failing in doubt, but the model cache refused Qwen3.5 and Qwen3. Granite 3.3 is the nearest case that ran: its own syntax is another too, and it is given the common form.
+
+## A schema that is copied
+
+The measurement below found another fault, which 0.7.0 has too. Where a schema allows unlisted keys, as Pydantic's do, SmolLM3 began by copying the schema, and ran on to its limit.
+We counted such beginnings in 12 other cases:
+
+| After the schema, the prompt says | Copies |
+|---|---|
+| Nothing | 12 |
+| That the answer has the keys under "properties" | 12 |
+| "Write only the value, and never the schema itself." | 4 |
+| That, and the first keys by name | 0 |
+
+The last is now added wherever the mask couldn't prevent a copy.
+
+## What a tester broke
+
+A tester, a model, found three faults in the first version, within twenty minutes. Each has a test in `tests/models/test_call_forms.py`.
+
+- A call that doesn't begin with its name is unmasked, and the reader ignored unknown fields. So `"parameters"` became no arguments. Any unknown field now fails the call.
+- A quoted call with its name last, after 100 characters of arguments, was not seen as a quote.
+- Mending took the tool `pump-01` for a number, in an own form. Now only arguments are mended.
 
 ## The seeded test
 

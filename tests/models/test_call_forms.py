@@ -196,3 +196,22 @@ def test_a_call_where_none_may_follow_the_earlier_ones_is_no_answer(form, calls)
     assert display_of(form, ["Next, ", calls], request)[0] == "Next, "
     assert reply_to(form, f"Next, {calls}", request).ending.param == "tool_choice"
     assert isinstance(reply_to(form, "It is [noted].", request).ending, Completion)
+
+
+def test_arguments_under_another_name_are_not_taken_for_none():
+    text = '<tool_call>{"name": "note", "parameters": {"text": "a"}}</tool_call>'
+    assert reply_to(OBJECTS, text).ending.code == "invalid_answer" and not reply_to(OBJECTS, text).calls
+
+
+def test_a_quoted_call_may_have_its_name_last():
+    text = f'<tool_call>{{"arguments": {{"text": "{"word " * 99}"}}, "name": "note"}}</tool_call>'
+    assert reply_to(OBJECTS, text).calls
+    assert reply_to(OBJECTS, text, replace(REQUEST, messages=(Message("user", text),))).calls == []
+
+
+@pytest.mark.parametrize("schema", ["", "{}"])
+@pytest.mark.parametrize("name", ["pump-01", "01_search"])
+def test_only_a_calls_arguments_are_mended(name, schema):
+    request = ask(tools=(Tool(name, "", "{}"),), schema=schema)
+    reply = reply_to(OBJECTS, f'[CALL]{name}[ARGS]{{"at": 09}}' * 2, request)
+    assert reply.calls == [ToolCall(name, '{"at":9}')] * 2 and isinstance(reply.ending, Completion)

@@ -18,6 +18,7 @@ import msgspec
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import features
+from hearthnet.models.brackets import end_of
 from hearthnet.models.mending import mended
 from hearthnet.models.request import Request, ToolCall
 from hearthnet.models.text import Renderer, Thoughts
@@ -110,7 +111,7 @@ class Translator:
         text, undecided, self._calls, self._undecided = "".join(self._calls), self._undecided, [], ""
         if not text or COMMON.match(text):
             return text or undecided
-        form, cursor, calls, done = self._form, _Cursor(text := mended(text)), [], 0
+        form, cursor, calls, done = self._form, _Cursor(text), [], 0
         with suppress(ValueError, RecursionError):
             cursor.expect(form.opening)
             more = True
@@ -157,7 +158,8 @@ class _Cursor:
         return self._take(word.end())
 
     def json(self) -> str:
-        return self._take(json.JSONDecoder().raw_decode(self._text, self.place)[1])
+        json.loads(value := mended(self._take(end_of(self._text, self.place))))
+        return value
 
     def _take(self, end: int) -> str:
         start, self.place = self.place, end

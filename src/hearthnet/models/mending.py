@@ -12,7 +12,7 @@ _SLIP = re.compile(
       "(?P<text> (?:[^"\\]|\\.)*+ ) (?: (?P<closed>") | \\?\Z )
     # The zeros of 1,050 lead no number.
     | (?<![\w.]) (?<![eE][+-]) (?<!\d,) (?: (?P<zeros>0{1,64}\Z) | 0{1,64}(?=\d) )
-    | (?<=\d) , (?= \s{0,64} (?: \} | (?P<comma>\Z) ) )
+    | , (?= \s{0,64} (?: \} | (?P<comma>\Z) ) )
     """,
     re.ASCII | re.DOTALL | re.VERBOSE,
 )

@@ -8,8 +8,8 @@ doubtful one a `DOUBT` after it. `unveiled` takes those out again.
 """
 
 import re
-from collections.abc import Iterator, Sequence
-from functools import cache, partial
+from collections.abc import Callable, Iterator, Sequence
+from itertools import islice
 
 from hearthnet.models.request import Request, texts
 
@@ -22,9 +22,11 @@ SIGN = re.compile(f"[{VEIL}{DOUBT}{WHOLE}]")
 PROSE = re.compile(r" [^ \t\r\n{\[<]|[^ \t\r\n0-9A-Za-z_{\[<]|<\/")
 _UNDECIDED = "", " ", "<"
 # A model undoes the escapes of JSON and HTML when it quotes.
-_ESCAPED = {"<": r"(?:<|\\u003[cC]|&lt;)", ">": r"(?:>|\\u003[eE]|&gt;)", "/": r"\\?/"}
-# Every form of call names its tool within this many characters.
-_NAME_REACH = 100
+_CLOSING_BRACKET = r"(?:>|\\u003[eE]|&gt;)"
+# A request with more quotes of one tag is taken to quote any call, which bounds the search.
+_MOST_QUOTES = 1000
+# What may name a quoted call's tool: all of its JSON, whose keys come in any order, or else its start.
+_CALL = re.compile(r".{0,12}\{.*|.{0,100}", re.DOTALL)
 _WORD = re.compile(r"[\w-]+")
 # More than any mark, with the blanks before a thought.
 _CONTEXT = 128
@@ -64,15 +66,18 @@ class Quotes:
         """A token with one of these texts is to be followed by `WHOLE`."""
         longest_first = sorted(tags, key=len, reverse=True)
         self._tag = re.compile(f"({'|'.join(map(re.escape, longest_first)) or '(?!)'})({WHOLE}?)")
-        # Few answers need the request searched, and a copy of this state shares what was found.
-        self._is_quoted = cache(partial(is_quoted, request))
-        self._quotes_call = cache(partial(_quotes_call, request))
+        self._endings = frozenset(tag[-1] for tag in tags)
+        self._request: Callable[[], Request] = lambda: request  # A deep copy of this state then shares it.
+        self._found: dict[str, bool] = {}
         self._before = self._undecided = ""
         self._closings: int | None = None
         """How many have come since a thought began."""
 
     def feed(self, text: str, last: bool) -> str:
         """The text that is now certain."""
+        if not self._undecided and self._endings.isdisjoint(text):
+            self._before = (self._before + text)[-_CONTEXT:]
+            return text
         window, done, pieces = self._before + self._undecided + text, len(self._before), list[str]()
         end = len(window)
         for found in self._tag.finditer(window):
@@ -93,7 +98,7 @@ class Quotes:
         is_call = tag not in (self._opening, self._closing)
         if tag in self._foreign or (not whole and tag in self._tokens):
             return VEIL + tag[-1]
-        quoted = not (whole or is_call) and self._is_quoted(tag)
+        quoted = not (whole or is_call) and self._search(is_quoted, tag)
         if quoted and tag == self._opening and not self._thinks:
             return VEIL + tag[-1]
         if quoted or (self._prose and tag in self._openings):
@@ -102,7 +107,7 @@ class Quotes:
             if PROSE.match(after):
                 return VEIL + tag[-1]
         if is_call:
-            return tag[-1] + DOUBT * (self._optional and not whole and self._quotes_call(tag))
+            return tag[-1] + DOUBT * (self._optional and not whole and self._search(_quotes_call, tag))
         if tag == self._opening and first:
             self._closings = 0
         elif tag == self._closing and self._closings is not None and self._prose:
@@ -110,14 +115,24 @@ class Quotes:
             return tag[-1] + DOUBT * (self._closings > 1)  # Then the first may have been a mention.
         return tag[-1]
 
+    def _search(self, test: Callable[[Request, str], bool], tag: str) -> bool:
+        """Few answers need the request searched, and each tag needs only one test."""
+        if tag not in self._found:
+            self._found[tag] = test(self._request(), tag)
+        return self._found[tag]
+
 
 def _after_each(request: Request, tag: str) -> Iterator[str]:
-    """How the request goes on from each place where it has the tag. The model's own thoughts are no quote."""
-    pattern = re.compile("".join(_ESCAPED.get(each) or re.escape(each) for each in tag))
+    """The request's text from each place where it has the tag, opening or closing, to the next.
+
+    The model's own thoughts are no quote.
+    """
+    # A search is quick only if it begins with a plain word.
+    pattern = re.compile(re.escape(tag.lstrip("</")).replace(">", _CLOSING_BRACKET))
     thoughts = {message.thought for message in request.messages}
     for text in texts(request):
         if text not in thoughts:
-            yield from (piece[:_NAME_REACH] for piece in pattern.split(text)[1:])
+            yield from pattern.split(text, _MOST_QUOTES)[1:]
 
 
 def is_quoted(request: Request, tag: str) -> bool:
@@ -126,5 +141,7 @@ def is_quoted(request: Request, tag: str) -> bool:
 
 def _quotes_call(request: Request, opening: str) -> bool:
     """Whether it has the opening and then the name of one of its tools, which the model could be copying."""
-    words = set(_WORD.findall(" ".join(_after_each(request, opening))))
-    return bool(words) and any(words.issuperset(_WORD.findall(tool.name)) for tool in request.tools)
+    quotes = list(islice(_after_each(request, opening), _MOST_QUOTES))
+    words = set(_WORD.findall(" ".join(found[0] for each in quotes if (found := _CALL.match(each)))))
+    named = (words.issuperset(_WORD.findall(tool.name)) for tool in request.tools)
+    return len(quotes) == _MOST_QUOTES or (bool(words) and any(named))

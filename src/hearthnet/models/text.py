@@ -31,6 +31,7 @@ WRAPS = "response_tags"
 _GRANITE = "vocabulary:629572a2f4bcffe6ea2a474027ae0579c18f98cdecd65b45502aef20917dd785"
 # So is SmolLM3, whose descriptions from before 0.8 lack its tokens for marks.
 _SMOLLM3 = "vocabulary:a332f8098d7c0f7dd42a26d1f9c17aeb62e6146c4e96c2048e7dc92d80c46610"
+_LONGEST_OPENING = 128
 
 _BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
 # A closing tag that ends its line or, so far, the text.
@@ -98,6 +99,7 @@ class Renderer:
         self._thoughts = Thoughts(request.may_think)
         self._wrapper = _Wrapper() if wraps and request.thinking and request.may_think else None
         self._mender = Mender() if request.schema else None
+        self._openings, self._head = tuple(openings) * bool(request.tools), ""
         self._calls = _Calls(own_opening) if request.tools else None
         self._withheld = ""
 
@@ -123,7 +125,8 @@ class Renderer:
         return self._quotes.feed(text + decode(b"", last), last)
 
     def _decode(self, data: bytes, last: bool = False) -> str:
-        return SIGN.sub("\ufffd", self._decoder.decode(data, last))
+        text = self._decoder.decode(data, last)
+        return text if text.isascii() else SIGN.sub("\ufffd", text)
 
     def _render(self, text: str, last: bool) -> str:
         if self._own_marks:
@@ -132,7 +135,11 @@ class Renderer:
             text = self._wrapper.strip(text, last)
         if self._mender:
             thought, text = self._thoughts.split(text, last)
-            return thought + self._mender.feed(text, last)
+            # A call may stand in the JSON's place. Its name is no JSON, so its own reader mends it.
+            self._head = (self._head + text).lstrip()[:_LONGEST_OPENING]
+            return thought + (
+                text if self._head.startswith(self._openings) else self._mender.feed(text, last)
+            )
         if not self.stops:
             return text
         pieces = []

@@ -20,7 +20,9 @@ COMMON = re.compile(rf"{OPEN}[ \t\r\n]{{0,{MAX_GAP}}}\{{")
 _ESCAPE = re.compile(r"\\.")
 
 
-class _Body(msgspec.Struct):
+class _Body(msgspec.Struct, forbid_unknown_fields=True):
+    """Any other field could be arguments under a wrong name."""
+
     name: str
     arguments: dict[str, Any] = {}
 
@@ -98,13 +100,7 @@ class ToolCallParser:
             elif self._in_string(self._body):
                 self._body.append(CLOSE)
             else:
-                written = "".join(self._body)
-                if not written.startswith(DOUBT) and (call := _parse(body := mended(unveiled(written)))):
-                    self.calls.append((call, body))
-                    parts.append(call)
-                else:
-                    self.garbled = True
-                    parts.append(OPEN + unveiled(written) + CLOSE)
+                parts.append(self._close("".join(self._body)))
                 self._body = None
 
     def flush(self, cut: bool = False) -> str:
@@ -112,6 +108,14 @@ class ToolCallParser:
         rest = self._undecided if self._body is None else "".join([OPEN, *self._body, self._undecided])
         self._undecided, self._body = "", None
         return "" if cut and rest != "<" else unveiled(rest)
+
+    def _close(self, written: str) -> str | ToolCall:
+        body = unveiled(written)
+        if not written.startswith(DOUBT) and (call := _parse(body) or _parse(body := mended(body))):
+            self.calls.append((call, body))
+            return call
+        self.garbled = True
+        return OPEN + unveiled(written) + CLOSE
 
     def _in_string(self, body: list[str]) -> bool:
         self._quotes += _ESCAPE.sub("", "".join(body[self._counted :])).count('"')

@@ -43,7 +43,8 @@ MODELS = {
 # How a model spells a value, and what it means by that. With no meaning, the answer must fail.
 TEXTS = [('"a.txt"', "a.txt"), ('""', ""), (r'"a \"b\" \u00e9"', 'a "b" é'), ('"a\n\tb"', "a\n\tb")]
 TEXTS += [
-    (each, None) for each in ('"The "Best" Years"', r'"src\main.py"', '"5" tall"', '"a""b"', r'"\ud83d"')
+    (each, None)
+    for each in ('"The "Best" Years"', r'"src\main.py"', '"5" tall"', '"a""b"', '"5", or so"', r'"\ud83d"')
 ]
 NUMBERS = [("7", 7), ("-0.05", -0.05), ("100", 100), ("09", 9), ("-007", -7), ("1e02", 100)]
 NUMBERS += [(each, None) for each in ("1,250", "1,050", "1 250", "9:45", "1/2", "3-4", "22E", "5k", "1_000")]

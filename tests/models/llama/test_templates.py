@@ -233,3 +233,17 @@ def test_a_template_that_lays_out_tools_and_has_no_field_for_calls_gets_those_as
     assert prompt.startswith("Use <tool_call> for [{") and "You may call" not in prompt
     assert 'Word1a.<tool_call>{"name":"look","arguments":{"at":"Word1b."}}</tool_call>' in prompt
     assert "<tool_response>\nWord2a." in prompt and not list(faults(prompt_of, may_refuse=False))
+
+
+@pytest.mark.parametrize(
+    ("schema", "named"),
+    [
+        ({"properties": {"<|end|>": {}, "b": {}}}, True),
+        ({"properties": {"<|end|>": {}}, "additionalProperties": False}, False),
+        ({"properties": None}, False),
+    ],
+)
+def test_a_model_that_could_copy_its_schema_is_shown_the_answers_keys(plain, schema, named):
+    ids = Prompter(plain).encode(ask(schema=json.dumps(schema)))
+    assert (b'such as "<|end|>", "b".' in b"".join(plain.pieces[id] for id in ids)) == named
+    assert ids.count(plain.encode("<|end|>")[0]) == 2

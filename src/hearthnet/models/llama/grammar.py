@@ -200,7 +200,8 @@ def _rules(request: Request, thought: Thought, vocabulary: Vocabulary) -> str:
     values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
     vetting = Budget(MOST_STEPS)  # Its own, since a short pattern can take many steps to read.
     if request.schema:
-        rules.append(f"answer: {values.member(shape_of(_read(request.schema, vetting), budget))}")
+        shape = shape_of(_read(request.schema, vetting), budget)
+        rules.append(f"answer: {values.value(shape)}" + " | NUMBER grouped" * ("number" in shape.kinds))
     for index, tool in enumerate(request.tools):
         shape = shape_of(_read(tool.schema, vetting, tool), budget, "object")
         rules.append(f"arguments{index}: {values.value(shape)}")
@@ -241,8 +242,9 @@ def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[s
 def _calls(request: Request, vocabulary: Vocabulary, values: JsonRules) -> tuple[list[str], dict[str, str]]:
     """The rules for calls, and by each opening of an answer's first call, what may follow it."""
     form, common, tools = vocabulary.call_form, _literal(OPEN, vocabulary), request.tools
-    heads = [f"{_BEFORE_NAME} {values.string(tool.name)}" for tool in tools]
-    rules = [*_named("common", heads, r'comma "\"arguments\"" colon {} GAP? "}}" "\n"? "' + CLOSE + '" more')]
+    heads = [f"BEFORE_NAME {values.string(tool.name)}" for tool in tools]
+    rules = [f"BEFORE_NAME: {_BEFORE_NAME}", *_named("common", heads, "after_name {} after_arguments")]
+    rules += [r'after_name: comma "\"arguments\"" colon', rf'after_arguments: GAP? "}}" "\n"? "{CLOSE}" more']
     if request.one_call:
         rules.append('more: ""')
     elif request.structured:

@@ -36,12 +36,10 @@ _COMMON = (
     rf'onward[capture="{ASTRAY}", lazy]: / *([^ \t\r\n,\]}}\/]|\/[^\/*])/',
     "number: NUMBER (onward TEXT)?",
     "string: STRING (onward TEXT)?",
-    # Only the next character shows whether a comma after a number is part of it. So even an object's last
-    # number may have one.
-    f'digit[capture="{ASTRAY}", lazy]: /[0-9]/',
-    'grouped: NUMBER "," (digit TEXT)?',
+    # Only what follows shows whether a comma is part of the value, as in 1,250. So the last may have one too.
     f'word[capture="{ASTRAY}", lazy]: / *[0-9A-Za-z]/',
-    'between: comma | "," word TEXT',
+    'grouped: "," word TEXT',
+    'close: ","? GAP? "}" | grouped',
     # A layout has no place for a time's words, such as PM.
     r"WORDED: /[0-9]+(:[0-9]+){1,2}( [A-Za-z]|[AaPp])/",
     rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
@@ -49,8 +47,7 @@ _COMMON = (
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
-    'object: "{" GAP? (member (between member)* GAP?)? "}"',
-    "member: STRING colon (any | grouped)",
+    'object: "{" GAP? (STRING colon any (comma STRING colon any)* close | "}")',
     'array: "[" GAP? (any (comma any)* GAP?)? "]"',
 )
 
@@ -59,33 +56,23 @@ class JsonRules:
     """The rules of one grammar. Each method returns a name that `lines` will define."""
 
     def __init__(self) -> None:
-        self._names: dict[str | Shape, str] = {}
-        """By a terminal's definition, or by a rule's shape."""
+        self._names: dict[str | Shape | frozenset[str], str] = {}
+        """By a terminal's definition, or by a rule's shape, or its types if it has nothing more."""
         self._strings: dict[str, str] = {}
         self._terminals: list[str] = []
-        self._shapes: list[Shape] = []
+        self._shapes: list[tuple[str, Shape]] = []
 
     def lines(self) -> list[str]:
         # Writing a rule may add to `_shapes` and `_terminals`.
-        rules = [line for shape in self._shapes for line in self._rules(shape)]
+        rules = [line for name, shape in self._shapes for line in self._rules(name, shape)]
         return [*_COMMON, *self._terminals, *rules]
 
     def value(self, shape: Shape) -> str:
-        if not (shape.strings or shape.layouts or shape.objects or shape.items):
-            if len(shape.kinds) == len(_OF_KIND):
-                return "any"
-            return f"({' | '.join(_of_kinds(shape))})"
-        if shape not in self._names:
-            self._names[shape] = f"value{len(self._names)}"
-            self._shapes.append(shape)
-        return self._names[shape]
-
-    def member(self, shape: Shape) -> str:
-        """As `value`, for a place where no number could follow a comma."""
-        name = self.value(shape)
-        if "number" not in shape.kinds:
-            return name
-        return f"{name}_member" if shape in self._names else f"({' | '.join(_of_kinds(shape))} | grouped)"
+        is_plain = not (shape.strings or shape.layouts or shape.objects or shape.items)
+        if (key := shape.kinds if is_plain else shape) not in self._names:
+            self._names[key] = f"value{len(self._names)}"
+            self._shapes.append((self._names[key], shape))
+        return self._names[key]
 
     def string(self, text: str) -> str:
         """A terminal for this string, with any of its characters escaped."""
@@ -107,8 +94,8 @@ class JsonRules:
     def _any_of(self, strings: Sequence[str]) -> str:
         return self._terminal(" | ".join(map(self.string, strings)))
 
-    def _rules(self, shape: Shape) -> Iterator[str]:
-        name, options = self._names[shape], _of_kinds(shape)
+    def _rules(self, name: str, shape: Shape) -> Iterator[str]:
+        options = [rule for kind, rule in _OF_KIND.items() if kind in shape.kinds]
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
@@ -120,8 +107,6 @@ class JsonRules:
             options.append(f"{name}_{place}")
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
-        if "number" in shape.kinds:  # Not by way of that rule, since llguidance compiles by recursion.
-            yield f"{name}_member: {' | '.join(options)} | grouped"
 
     def _one_of(self, characters: str) -> str:
         return self._terminal(" | ".join(map(self._character, characters)))
@@ -137,27 +122,30 @@ class JsonRules:
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
     def _object(self, name: str, members: Members) -> Iterator[str]:
-        pairs = [f"{self.string(key)} colon {self.member(each)}" for key, each in members.listed.items()]
+        pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
             unlisted = f"STRING & ~{self._any_of(list(members.listed))}" if pairs else "STRING"
-            free.append(f"{self._terminal(unlisted)} colon {self.member(members.others)}")
+            free.append(f"{self._terminal(unlisted)} colon {self.value(members.others)}")
         # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
-        run = f"{name}free (between {name}free)*"
+        run = f"{name}free (comma {name}free)*"
         if free:
             yield f"{name}free: {' | '.join(free)}"
         if not marked:
-            yield f'{name}: "{{" GAP? {f"({run} GAP?)?" if free else ""} "}}"'
+            yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
-        end, room = f'GAP? "}}" {_once_written(members.required)}', f"%if bit_count_lt(_, {len(marked)})"
+        end, room = (
+            f"grouped | close {_once_written(members.required)}",
+            f"%if bit_count_lt(_, {len(marked)})",
+        )
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )
         yield f"{name}marked::_: {' | '.join(_each_once(f'{name}more', marked))}"
-        yield f"{name}more::_: between {name}next::_ {'' if free else room} | {end}"
+        yield f"{name}more::_: comma {name}next::_ {'' if free else room} | {end}"
         if free:
             yield f"{name}next::_: {name}marked::_ | {run} {name}rest::_"
-            yield f"{name}rest::_: between {name}marked::_ {room} | {end}"
+            yield f"{name}rest::_: comma {name}marked::_ {room} | {end}"
         else:
             yield f"{name}next::_: {name}marked::_"
 
@@ -173,10 +161,6 @@ def _each_once(name: str, members: Sequence[str]) -> list[str]:
 def _once_written(count: int) -> str:
     """The condition that the first `count` of those members are written."""
     return f"%if is_ones([0:{min(count, MAX_MARKED)}])" if count else ""
-
-
-def _of_kinds(shape: Shape) -> list[str]:
-    return [rule for kind, rule in _OF_KIND.items() if kind in shape.kinds]
 
 
 def _spellings(character: str) -> Iterator[str]:

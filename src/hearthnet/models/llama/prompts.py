@@ -12,6 +12,7 @@ A request is given the first form in which the template shows all of it, and is 
 import json
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from datetime import date, timedelta
 from enum import Enum, auto
 from itertools import groupby, product, takewhile
@@ -60,6 +61,7 @@ _MAX_LAID_OUT_NESTING = 24
 # It comes last, since in the first system message it is often overlooked. See journal/calls-whole-or-not.md.
 _NO_MORE_CALLS = Message("system", "No function can be called now. Answer in words.")
 _LEFT_OUT = "The model's chat template would leave some of them out."
+_KEYS_SHOWN, _LONGEST_KEY = 3, 64
 _TRIAL_CALL = ToolCall("tide", '{"town":"Bergen"}')
 _TRIAL = Request(
     "",
@@ -75,6 +77,11 @@ class Thought(Enum):
     NEVER = auto()
     MAYBE = auto()
     ALWAYS = auto()
+
+
+class _Object(msgspec.Struct, rename="camel"):
+    properties: dict[str, msgspec.Raw] = {}
+    additional_properties: Any = True
 
 
 class _Printable(str):
@@ -248,7 +255,8 @@ class Prompter:
         if request.schema in (ANY_OBJECT, ANY_JSON):
             instructions.append("Answer only with JSON.")
         elif request.schema:
-            instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
+            shown = self._text(request.schema + _against_copying(request.schema))
+            instructions.append(f"Answer with JSON that fits this schema:\n{shown}")
         if request.day is not None:
             today = date(1970, 1, 1) + timedelta(request.day)
             # Llama 3.1's template asks no clock, and takes the date as text.
@@ -372,6 +380,18 @@ class Prompter:
         if switches := self._switches:  # Within a longer word, such as a path, one is text.
             text = re.sub(rf"(?<=\S)/(?={switches})|/(?=(?:{switches})\S)", "/" + _BREAK, text)
         return text
+
+
+def _against_copying(schema: str) -> str:
+    """Where no mask forbids a schema's own keys, SmolLM3 copies the schema unless it is shown another."""
+    if nesting(schema) > _MAX_LAID_OUT_NESTING:
+        return ""
+    with suppress(msgspec.DecodeError):
+        root = msgspec.json.decode(schema, type=_Object)
+        if root.properties and root.additional_properties is not False:
+            keys = ", ".join(_to_json(key[:_LONGEST_KEY]) for key in list(root.properties)[:_KEYS_SHOWN])
+            return f"\nWrite only the value, and never the schema itself. It has keys such as {keys}."
+    return ""
 
 
 def _shared(one: Sequence[object], other: Sequence[object]) -> int:

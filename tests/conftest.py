@@ -4,7 +4,7 @@ from hypothesis import HealthCheck, settings
 
 from tests import signatures
 
-pytest_plugins = ["tests.real_time", "tests.expected_failures"]
+pytest_plugins = ["tests.machine", "tests.real_time", "tests.expected_failures"]
 
 signatures.remember()
 

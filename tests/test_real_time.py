@@ -59,3 +59,11 @@ def test_unmarked_tests_may_not_use_real_time_and_their_limit_counts_cpu(tmp_pat
     lines = [line for line in done.stdout.splitlines() if line.startswith(("PASSED", "FAILED"))]
     assert len(lines) == 14, done.stdout
     assert [line for line in lines if line.startswith("PASSED") != ("_passes" in line)] == []
+
+
+def test_a_real_tests_failure_says_what_the_machine_was_doing(tmp_path):
+    sample = "import pytest, time\n@pytest.mark.real\ndef test_it():\n    time.sleep(1.5)\n    assert False"
+    (samples := tmp_path / "test_samples.py").write_text(sample)
+    command = [sys.executable, "-m", "pytest", "-p", "tests.machine", samples]
+    done = subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)
+    assert done.returncode == 1 and "Share of the CPU that was stolen: " in done.stdout

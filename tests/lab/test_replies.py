@@ -1,13 +1,21 @@
 """The load's HTTP client takes only the replies that the API allows."""
 
+import asyncio
 import json
+import socket
+import threading
+import time
+from unittest.mock import Mock
 
+import aiohttp
 import pytest
+import uvloop
 
-from hearthnet.gateway.outcome import Completion
-from hearthnet.lab.bench.http import ReplyReader
+from hearthnet.gateway.outcome import Completion, Options
+from hearthnet.lab.bench.http import DatedResponse, HttpGateway, ReplyReader
 from hearthnet.lab.network import Reading
 from hearthnet.lab.world import World
+from tests.gateway.rig import request
 
 ERROR = {"error": {"code": "host_lost", "message": "The answer broke off."}}
 HOSTS = {"hearthnet": {"hosts": ["ab"]}}
@@ -74,3 +82,38 @@ def test_a_stream_that_the_client_hangs_up_on(parts, sound):
 )
 def test_a_whole_reply(status, body, expected):
     assert endings(status, False, json.dumps(body).encode(), dropped=False) == [expected]
+
+
+@pytest.mark.real
+@pytest.mark.parametrize("late", [0, 0.6])
+def test_a_recorder_that_reads_late_dates_a_reply_when_it_came_and_never_sooner(late):
+    body = json.dumps({"error": {"code": "deadline_exceeded", "message": "Late."}}).encode()
+    sent, dated, replied = [], [], threading.Event()
+
+    def serve(server):
+        with server.accept()[0] as connection:
+            connection.recv(65536)
+            time.sleep(0.2)
+            sent.append(time.monotonic())
+            connection.sendall(b"HTTP/1.1 504 Late\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+            sent.append(time.monotonic())
+            replied.set()
+            while connection.recv(65536):
+                pass
+
+    def stall():
+        replied.wait(30)
+        time.sleep(late)
+
+    async def record(port):
+        asker = Mock(on_read=lambda unread: dated.append(time.monotonic() - unread))
+        asker.on_sent = lambda: asyncio.get_running_loop().call_later(0.05, stall)
+        async with aiohttp.ClientSession(response_class=DatedResponse) as session:
+            await HttpGateway(session, f"http://127.0.0.1:{port}").ask(request(), Options(), asker)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (gateway := threading.Thread(target=serve, args=[server])).start()
+        uvloop.run(record(server.getsockname()[1]))
+        gateway.join()
+    # The kernel counts in ticks of up to 10 ms.
+    assert dated[-1] > sent[0] - 0.02 and (not late or dated[-1] < sent[1] + late)

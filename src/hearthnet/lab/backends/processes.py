@@ -27,7 +27,7 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab import events
 from hearthnet.lab.backends.recorder import Recorder
 from hearthnet.lab.backends.traces import Search, enough_answers
-from hearthnet.lab.bench.http import HttpGateway
+from hearthnet.lab.bench.http import DatedResponse, HttpGateway
 from hearthnet.lab.bench.player import Player
 from hearthnet.lab.events import ID_DIGITS, Event, Writer
 from hearthnet.lab.faults import DOWN, Condition, Director, Kind
@@ -125,7 +125,9 @@ async def _play(
     director = Director(stage, names, clock, write if machine == 0 else lambda fault: None)
     # A connection that is used again may have died with a node long ago, which would fail a sound query.
     connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=1.0)
-    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as session:
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(), response_class=DatedResponse
+    ) as session:
         gateways = {node.name: HttpGateway(session, node.url) for node in nodes if node.role == "gateway"}
         player = Player(runtime, STANDIN, scenario.turns(list(gateways)), gateways.__getitem__)
         recorder, began = Recorder(session, clock, write), clock()

@@ -5,11 +5,13 @@ Clients' libraries hide how a reply ended. Here one that the API doesn't allow i
 
 import asyncio
 import re
+import socket
 from collections.abc import AsyncIterator
 from typing import Any
 
 import aiohttp
 import msgspec
+from aiohttp.connector import Connection
 
 from hearthnet.gateway.outcome import AuditState, Completion, Failure, Listener, Options
 from hearthnet.lab.bench.player import Asker
@@ -17,6 +19,7 @@ from hearthnet.lab.bench.records import CONNECTION_LOST, MALFORMED
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Message, Request, ToolCall
 from hearthnet.models.tool_calls import format_call
+from hearthnet.node.arrival import seconds_since_last_byte
 
 _FINISHES = {"length": Finish.LENGTH, "stop": Finish.STOP, "tool_calls": Finish.STOP}
 
@@ -69,6 +72,20 @@ class _Chunk(msgspec.Struct):
 _decode = msgspec.json.Decoder(_Chunk).decode
 
 
+class DatedResponse(aiohttp.ClientResponse):
+    """It knows when its bytes reached this machine. A recorder that is short of CPU reads them much later."""
+
+    _socket: socket.socket | None = None
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        self._socket = connection.transport.get_extra_info("socket") if connection.transport else None
+        return await super().start(connection)
+
+    def unread_seconds(self) -> float:
+        """At least so long. Later bytes on the connection, or its closing, only make it less."""
+        return seconds_since_last_byte(self._socket)
+
+
 class HttpGateway:
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session = session
@@ -99,6 +116,8 @@ class HttpGateway:
             async with self._session.post(self._url, data=upload(), headers=headers) as reply:
                 reader.status = reply.status
                 async for data in reply.content.iter_any():
+                    if isinstance(reply, DatedResponse):
+                        listener.on_read(reply.unread_seconds())
                     reader.feed(data)
         except (aiohttp.ClientError, OSError):
             dropped = True

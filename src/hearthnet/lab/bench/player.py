@@ -61,6 +61,9 @@ class Asker(Listener, Protocol):
     def on_sent(self) -> None:
         """The request has left only now, which is when its deadline begins."""
 
+    def on_read(self, unread_seconds: float) -> None:
+        """More of the reply is about to be told, which had reached this machine so long ago."""
+
 
 class Target(Protocol):
     """A gateway, or something that stands for one. What it returns lets a client hang up."""
@@ -274,6 +277,8 @@ class _Query:
         self._record = record
         self._ended: _Ending | None = ended
         self._pieces: list[tuple[float, str]] = []
+        self._arrived: float | None = None
+        """When the last bytes that were read reached this machine, if that is known."""
         self._timer = player.runtime.call_later(
             record.deadline + GIVE_UP_SECONDS, lambda: self._end(NEVER_ENDED)
         )
@@ -281,33 +286,37 @@ class _Query:
     def on_sent(self) -> None:
         self._record.lag = self._time() - self._record.due
 
+    def on_read(self, unread_seconds: float) -> None:
+        self._arrived = self._time() - unread_seconds
+
     def on_text(self, text: str) -> None:
         if not self._ended:
             self._end(ENDED_TWICE)
-        self._pieces.append((self._time(), text))
+        self._pieces.append((self._arrived or self._time(), text))
 
     def on_complete(self, completion: Completion) -> None:
         self._record.cached_tokens = completion.cached_tokens
         self._record.hosts = tuple(host[:KEY_BYTES] for host in completion.hosts)
         self._record.held_wait = -1.0 if completion.held_seconds is None else completion.held_seconds
         note_steps(self._record, self.trace.steps if self.trace else [])
-        self._end(COMPLETE, completion.finish)
+        self._end(COMPLETE, completion.finish, self._arrived)
 
     def on_failure(self, failure: Failure) -> None:
         self._record.status = failure.status
-        self._end(failure.code)
+        # A reply that broke off or is malformed has no status, and ends only when that is seen.
+        self._end(failure.code, at=self._arrived if failure.status else None)
 
     def hang_up(self, asked: Timer) -> None:
         if self._ended:
             asked.cancel()
             self._end(CANCELLED)
 
-    def _end(self, outcome: str, finish: Finish | None = None) -> None:
+    def _end(self, outcome: str, finish: Finish | None = None, at: float | None = None) -> None:
         if ended := self._ended:
             self._ended = None
             self._timer.cancel()
             self._record.outcome = outcome
-            self._record.seconds = self._time() - self._record.due
+            self._record.seconds = (at or self._time()) - self._record.due
             if self._pieces:
                 self._measure_flow()
             ended("".join(text for _, text in self._pieces), finish)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import openai
 import pytest
@@ -131,6 +132,17 @@ def test_a_stranger_can_host_but_not_invite_or_vote_until_it_is_invited(person, 
         host_id = person.status()["id"]
         assert "member now" in person.run("network", "invite", host_id, "--dir", net.hosts[0].dir)
     assert "has left" in person.run("leave")
+
+
+def test_leave_at_an_old_copy_says_that_the_node_runs_elsewhere(person, net, tmp_path):
+    copy = shutil.copytree(net.hosts[-1].dir, tmp_path / "copy", ignore=shutil.ignore_patterns("state"))
+    assert "runs elsewhere" in person.run("leave", "--force", "--dir", copy, status=1)
+
+
+def test_a_folder_with_another_roles_key_says_so(person, net, tmp_path):
+    copy = shutil.copytree(net.hosts[-1].dir, tmp_path / "copy", ignore=shutil.ignore_patterns("state"))
+    shutil.copy(Path(net.relays[0].dir, "node.key"), copy)
+    assert "knows that as a relay's" in person.run("doctor", "--dir", copy, status=1)
 
 
 def test_a_short_link_brings_a_gateway_in_and_an_edit_of_its_genesis_is_named(person, net):

@@ -22,23 +22,27 @@ class Host:
 
     def __init__(self, path, monkeypatch):
         self.rig, self.may_end, self._sent = Rig(both_models=True), asyncio.Event(), []
-        folder = Folder(path)
+        folder, self.rests, self.trials = Folder(path), False, 0
         folder.key, folder.config = key("h0"), make_config({"role": "host", "model": MODEL.name}, "a test")
         programs.name(folder, LATER, "program")
         monkeypatch.setattr(programs, "rehearse", self._rehearse)
         monkeypatch.setattr(upgrading, "WAITING_SECONDS", 0)
         monkeypatch.setattr(upgrading, "IDLE_SECONDS", 0)
         self._ledger = Mock(roster=self.rig.follower, time=self.rig.time, submit=self._sent.append)
-        self.upgrading = upgrading.Upgrading(folder, self._ledger, ())
+        self.upgrading = upgrading.Upgrading(folder, self._ledger, (), lambda: self.rests)
         self._attending = asyncio.create_task(self.upgrading.attend(lambda: True))
         self.may_end.set()
 
     async def _rehearse(self, *_):
+        self.trials += 1
         await self.may_end.wait()
         return LATER
 
     async def after(self, order):
         assert self.rig.decree(order).used
+        await self.run()
+
+    async def run(self):
         for _ in range(3):
             await asyncio.sleep(0)
             self._ledger.time = self.rig.time
@@ -59,6 +63,19 @@ def test_a_member_whose_model_is_retired_is_not_ready_since_it_could_not_start_a
         assert host.rig.node("h0").sealing_key and not host.counts
         (problem,) = host.upgrading.problems()
         assert "a listed model" in problem.text and not problem.command
+
+    asyncio.run(scene())
+
+
+def test_a_host_at_rest_puts_its_trial_off(tmp_path, monkeypatch):
+    async def scene():
+        (host := Host(tmp_path, monkeypatch)).rests = True
+        await host.after(UpgradeTo(LATER))
+        (problem,) = host.upgrading.problems()
+        assert not host.trials and "its rest is over" in problem.text
+        host.rests = False
+        await host.run()
+        assert host.counts
 
     asyncio.run(scene())
 

@@ -3,6 +3,7 @@
 import argparse
 import time
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -21,6 +22,8 @@ from hearthnet.node.visit import Visit, visit
 _OR_FORCE = "Tell the founders, or leave anyway with --force"
 # How long a node may take to stop, beside its answers: four waits for the ledger, and as long again.
 _STOP_SECONDS = 8 * LEAVE_SECONDS
+# A running node asks for news at half a lease, and then needs a block or two to join again.
+_RETURN_LEASES = 0.8
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -51,7 +54,7 @@ def run(args: argparse.Namespace) -> int:
             )
     way_back = f" To come back with the same record: {command(folder, role)}"
     try:
-        print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
+        print(f"The {role} has left.{way_back if visit(folder, partial(_confirm, bool(pid))) else ''}")
     except OutOfReachError:
         if not alone:
             raise
@@ -105,7 +108,7 @@ async def _harm(visitor: Visit) -> str | None:
     return halt or lack
 
 
-async def _confirm(visitor: Visit) -> bool:
+async def _confirm(ran_here: bool, visitor: Visit) -> bool:
     """Whether it may come back."""
     await visitor.catch_up()
     ledger, node_id = visitor.ledger, visitor.folder.key.id
@@ -113,4 +116,8 @@ async def _confirm(visitor: Visit) -> bool:
         visitor.submit(Leave(ledger.time))
         if not await visitor.wait(lambda: has_left(ledger.roster, node_id), LEAVE_SECONDS):
             raise SetupError("the node has stopped, but is still listed; that expires within three epochs")
+        # It was listed, though nothing runs here. A node that runs elsewhere sees this, and joins again.
+        patience = _RETURN_LEASES * ledger.roster.parameters.lease_seconds
+        if not ran_here and await visitor.wait(lambda: not has_left(ledger.roster, node_id), patience):
+            raise SetupError("it has joined again, so a copy of this folder runs elsewhere; run this there")
     return all(problem.cause is not Cause.DROPPED for problem in await visitor.problems(None))

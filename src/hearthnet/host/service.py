@@ -265,10 +265,13 @@ class HostService(ListedService):
         self._totals.close()
         self._engines.close()
 
+    def at_rest(self) -> bool:
+        return self._engines.freed
+
     def status(self) -> dict[str, Any]:
         self._count()
         status = super().status() | {"queries": self._host.queries, "streams": self._host.streams}
-        status |= {"paused": self._rests.reason is PAUSED, "at_rest": self._engines.freed}
+        status |= {"paused": self._rests.reason is PAUSED, "at_rest": self.at_rest()}
         if node := self._host.ledger.roster.nodes.get(self.id):
             status["standing"] = node.standing.name.lower()
             status["reputation"] = node.reputation / FULL_REPUTATION

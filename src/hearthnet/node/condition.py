@@ -52,6 +52,7 @@ class Cause(StrEnum):
     DROPPED = auto()
     COPIED = auto()
     WRONG_OPERATOR = auto()
+    WRONG_KEY = auto()
     STOPPING = auto()
     RESTING = auto()
     MODEL_UNLOADED = auto()
@@ -132,7 +133,7 @@ def assess(
         found.append(Problem(Cause.DROPPED, text, remedy, command(folder, "leave"), since))
     else:
         if role != "gateway":
-            found += _other_operator(folder, node if leased else None)
+            found += _wrong_keys(folder, node if leased else None)
         if leased:
             found += (*_place(folder, roster, verdict), *_gate(folder, ledger))
         if any(each.cause in _OFF_DUTY for each in found):
@@ -301,10 +302,14 @@ def _invite(folder: Folder) -> str:
     return f"hearthnet network invite {folder.key.id.hex()}"
 
 
-def _other_operator(folder: Folder, listed: Node | None) -> Iterator[Problem]:
-    """The ledger ignores a node that names another operator than its first."""
+def _wrong_keys(folder: Folder, listed: Node | None) -> Iterator[Problem]:
+    """The ledger ignores a node that names another role or operator than its first."""
     known = listed or next((each for each in folder.genesis.founders if each.id == folder.key.id), None)
-    if known and known.operator != folder.operator.id:
+    if known and (role := known.role.name.lower()) != folder.config.role:
+        text = f"It has the wrong node key: the network knows that as a {role}'s."
+        remedy = f"Stop it, and put its own node.key in {folder.path}. Two nodes' keys may have been swapped."
+        yield Problem(Cause.WRONG_KEY, text, remedy)
+    elif known and known.operator != folder.operator.id:
         yield Problem(
             Cause.WRONG_OPERATOR,
             f"It has the wrong operator key: the network knows it under operator {known.operator.hex()[:8]}.",

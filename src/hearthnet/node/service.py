@@ -185,6 +185,9 @@ class Service(ABC):
     def following(self) -> bool:
         return self.program.ledger.leased()
 
+    def at_rest(self) -> bool:
+        return False
+
     def greeting(self) -> str:
         config = self.folder.config
         password = ", where the password is its api_key" if config.api_key else ""

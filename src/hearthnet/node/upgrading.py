@@ -84,12 +84,16 @@ class Successor:
 
 
 class Upgrading:
-    def __init__(self, folder: Folder, ledger: Ledger, words: Sequence[str]) -> None:
+    def __init__(
+        self, folder: Folder, ledger: Ledger, words: Sequence[str], at_rest: Callable[[], bool]
+    ) -> None:
+        """A node `at_rest` has given its machine back, so it runs no trial, and keeps its last word."""
         self.successor = Successor(folder, words)
         self.switched: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         """Gives a release after this one, once the network has switched to it."""
         self._folder = folder
         self._ledger = ledger
+        self._at_rest = at_rest
         self._signed = -math.inf
         self._noted = ""
         ledger.watch(self._on_advance)
@@ -110,6 +114,8 @@ class Upgrading:
                 yield Problem(Cause.UPGRADE, f"{news} This node is ready, and switches with the network.")
             elif self.successor.ready == voted:
                 yield Problem(Cause.UPGRADE, f"{news} This host is ready once it has a listed model.")
+            elif self.successor.ready is None and self._at_rest():
+                yield Problem(Cause.UPGRADE, f"{news} This host looks for it once its rest is over.")
             else:
                 text = f"{news} Without that, this node stops serving when the network switches."
                 remedy = programs.to_install(self._folder, voted)
@@ -118,7 +124,8 @@ class Upgrading:
     async def attend(self, following: Callable[[], bool]) -> None:
         while True:
             if awaited := is_later(voted := self._ledger.roster.upgrade.voted, RELEASE):
-                await self.successor.prepare(voted)
+                if not self._at_rest():
+                    await self.successor.prepare(voted)
             elif not self.switched.done():
                 self.successor.forget()
             if following():

@@ -21,17 +21,21 @@ DOCUMENT = "word " * 4000
 READING_SECONDS = 2.0
 
 
+def hold_back(host, seconds):
+    backend, later = host.engine.backend, host.runtime.call_later
+    until = host.runtime.now() + seconds
+
+    def delayed(order):
+        return lambda *arguments: later(max(0, until - host.runtime.now()), lambda: order(*arguments))
+
+    backend.read, backend.cut = delayed(backend.read), delayed(backend.cut)
+
+
 def race(lateness, hosts=8):
     """A query whose first host accepts it, and begins to read only so many seconds later."""
     network = town(hosts=hosts)
     slow = next(host for host in network.hosts.values() if may_read(network, host))
-    backend, later = slow.engine.backend, slow.runtime.call_later
-    until = slow.runtime.now() + lateness
-
-    def delayed(order):
-        return lambda *arguments: later(max(0, until - slow.runtime.now()), lambda: order(*arguments))
-
-    backend.read, backend.cut = delayed(backend.read), delayed(backend.cut)
+    hold_back(slow, lateness)
     route_to(network, slow.key.id)
     reading = network.ask(request(DOCUMENT))
     assert network.world.run_until(lambda: "late" in {step.cause for step in reading.query.trace.steps}, 5)
@@ -80,6 +84,15 @@ def test_a_late_host_that_is_dropped_meanwhile_does_not_win_the_query_back():
     assert slow.key.id not in {
         step.host for step in reading.query.trace.steps if step.state is State.STREAMING
     }
+
+
+def test_while_every_host_is_late_a_querys_retries_back_off():
+    network = town(hosts=20)
+    for host in network.hosts.values():
+        hold_back(host, 12)
+    completed(network, reading := network.ask(request(max_tokens=5)))
+    assert reading.query.trace.steps[-1].seconds < 12.5
+    assert sum(host.queries for host in network.hosts.values()) < len(network.hosts)
 
 
 def test_a_cancel_stops_the_late_host_too():

@@ -236,6 +236,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A call is whole, or no answer](calls-whole-or-not.md) | No mask closes a text argument, and a forbidden call is a misfit |
 | [Text leaves on time](text-leaves-on-time.md) | A timer for every copy, and a test that searches all of a node's memory |
 | **The lab** | |
+| [Why CI fails at times](why-ci-fails-at-times.md) | A machine that stands still makes short deadlines late, and the recorder added its own lag |
 | [Test networks](starting-test-networks.md) | Every machine derives the same plan, and forks its share |
 | [One lab](one-lab.md) | A scenario as data, two backends, and one list of checks |
 | [Stories in one lab](stories-in-one-lab.md) | The separate simulators share one command, history and judge, and mutants show what that cost |

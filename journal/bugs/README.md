@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
@@ -25,6 +26,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Retries deepen an overload](retries-deepen-an-overload.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -98,6 +100,9 @@ for another bug.
 
 ## Fixed
 
+- [`leave` at an old copy said that the node had left](leave_at_an_old_copy_says_has_left.md)
+- [Nodes with swapped keys were told to wait](swapped_keys_are_told_to_wait.md)
+- [A paused host loaded its model for a trial](paused_host_loads_its_model_for_a_trial.md)
 - [Large requests killed a gateway with 1 GB](large_requests_take_all_memory.md)
 - [Refused requests piled up in a gateway's memory](refused_pictures_pile_up_in_memory.md)
 - [A host kept each prompt that it declined](declined_prompts_pile_up_on_hosts.md)

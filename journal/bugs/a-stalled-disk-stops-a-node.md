@@ -61,3 +61,5 @@ refused as if the network were public. The dial now counts the answers itself.
 failed the same two tests, with queries up to 10 s late. That time a probe was running. The virtual machine had about 90%
 of its CPU stolen, and 30 ms of work took up to a second, while no sync that we looked at took over 0.8 s. So stolen CPU,
 which we had dismissed, is the likelier cause. Those two tests can still fail on such a machine.
+
+Stolen CPU has since been [reproduced](../why-ci-fails-at-times.md).

@@ -33,3 +33,17 @@ the keys are old or invited.
 In 0.7.0 its seed passes, as do five of seven others. Seed 2 loses 2 queries and seed 3 loses 40, so the bug stands, and the test has seed 3 too. We did not run those seeds on earlier code.
 
 Seed 5 then failed again. Of seeds 1 to 8, `46e39e62` fails two and loses 42 queries, and a later commit fails five and loses 25. So the expected failure now asks for all eight. The late endings that we traced had waited three minutes for jurors, and we found no cure.
+
+## Never a spare: better on the known seeds, and worse on fresh ones
+
+After other changes, seed 3 lost 40 of 717 queries, one more than `test_a_club_with_many_new_keys_loses_at_most_one_query_in_18` allows. New keys still wrote about a third of the answers, as spares once the few members had declined. So we had a query wait for a member instead.
+
+| Queries lost | Seeds 1 to 8 | Seeds 11 to 16 | Hearings a run |
+|---|---|---|---|
+| As it was | 43 | 0 | 1,000 to 2,800 |
+| Never such a spare while a member can be waited for | 32 | Not run | 800 to 1,000 |
+| ... unless that member's queue is over 3 s | 60 | Not run | 1,100 to 2,300 |
+| ... unless it has wasted 3 s (`experiments/routing/checked-hosts-are-no-spares.patch`) | 20 on seeds 3 and 5 | **148** | 800 to 1,400 |
+
+It halves the jurors' work, and looked like a cure on the seeds that we had. But it refuses queries that idle hosts could have written, so we dropped it. Seed 3 lost 33 once [retries backed off](retries-deepen-an-overload.md), which is chance and no cure.
+That test passes by its seeds, and the expected failure beside it is the true state.

@@ -315,6 +315,14 @@ def test_results_follow_the_order_of_their_calls_because_ids_stay_here():
     assert [message.content for message in messages] == ["", "first", "second", "Tide?"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A request holds only the tools that may be called"
+)
+def test_a_tool_that_may_not_be_called_is_still_shown_to_the_model():
+    tools = [{"type": "function", "function": {"name": "tide", "description": "Gives high water."}}]
+    assert "high water" in repr(chat(tools=tools, tool_choice="none"))
+
+
 def test_tool_choice_narrows_the_tools():
     wind = {"type": "function", "function": {"name": "wind"}}
     named = chat(tools=TOOLS, tool_choice=wind)

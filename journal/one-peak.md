@@ -28,6 +28,10 @@ Colluders gain nothing by only judging, since that lowers the count just as leav
 
 **Cost.** Among 100 simulated hosts with quiet nights and `hours`, six or seven hours a day are closed, against none with judges and no floor, and 13 without judges. Those hours were counted for the earlier page.
 
+**A tester's finding, and a fix that failed.** A tester, a model, showed with `hosts_that_change_model_count_as_writers` that members who are changing their model count as writers, though they take no queries for up to 40 minutes. One host then wrote all 20 queries of the old model.
+We counted them out, and a network that follows the guide to change its model under load lost queries. It also gained nothing lasting: once they serve the new model they count again, and the same host still writes all of the old one's.
+So this is the limit of [a model that few serve](../docs/threat-model.md#what-colluders-read), and we undid it. Members whose model was retired count too (read).
+
 **Left open.** The floor is on the network. A user whose entries' operators run honest writers can't use those, so colluders may be over half of what is left to that user.
 
 **Tests.** `test_colluders_write_under_half_of_a_night_that_judges_keep_open`. Three others had kept a night open with one or two writers, and now have as many as the floor.

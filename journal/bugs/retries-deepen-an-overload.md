@@ -18,6 +18,8 @@ It was found in [simulations of a large run](../where-the-time-goes.md#late-host
 
 Under load, a prototype cut prompts for each query from 3.7 to 2.9 when all hosts were late, and from 7.3 to 6.3 when all hardly ran (one seed). Backing off after declines too reached 5.1, but broke the recovery from an overload of jurors.
 
+That prototype also backed off after a host was never heard. But then a gateway whose entries drop its shares ran out its deadline, where it had named a cause, so only hosts that accepted the prompt count. Its figures were not taken again.
+
 **Cost.** A staller that a query meets after a timeout holds it for seconds more, unless a rival wins.
 
 **Test.** `test_while_every_host_is_late_a_querys_retries_back_off`.

@@ -429,6 +429,19 @@ def test_the_pieces_of_a_continued_turn_join_with_nothing_between(later):
     assert read(*pieces) == read(blocks) == read(blocks[:1], blocks[1:]) == read("import numpy as")
 
 
+@pytest.mark.parametrize(("parse", "field"), [(chat, "messages"), (responses, "input")])
+def test_so_do_those_of_a_final_turn_in_openais_apis(parse, field):
+    def read(*contents, later=()):
+        turns = [{"role": "assistant", "content": content} for content in contents]
+        return parse(**{field: [{"role": "user", "content": "Code!"}, *turns, *later]})
+
+    pieces = "import num", "py as"
+    assert (
+        read(*pieces) == read([{"type": "text", "text": each} for each in pieces]) == read("import numpy as")
+    )
+    assert len(read("12", "34 items", later=[{"role": "user", "content": "Why?"}]).messages) == 4
+
+
 def test_a_request_that_should_only_warm_a_cache_is_refused_and_not_answered():
     assert responses(prompt_cache_options={"prewarm": False, "ttl": "30m"}) == responses()
     with pytest.raises(RequestError, match="prewarm"):

@@ -99,7 +99,8 @@ def _read_message(
         conversation.add(result, item.param(field or "role"))
         item.take("tool_call_id")
     elif role == "assistant":
-        content = "\n".join(filter(None, (read_content(item, default=""), item.text("refusal", ""))))
+        content = read_content(item, default="", role=role)
+        content = "\n".join(filter(None, (content, item.text("refusal", ""))))
         conversation.say(Message("assistant", content, name=item.text("name", "")))
         if calls:
             conversation.think(_read_thought(item))

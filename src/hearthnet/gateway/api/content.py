@@ -20,11 +20,11 @@ _PICTURES = ("image", "image_url", "input_image")
 _TEXT_OF_PART = {"text": "text", "input_text": "text", "output_text": "text", "refusal": "refusal"}
 
 
-def read_content(item: Fields, name: str = "content", default: str | None = None) -> str:
-    """A string, or an array of parts, which become lines."""
+def read_content(item: Fields, name: str = "content", default: str | None = None, role: str = "") -> str:
+    """A string, or an array of parts, which become lines. An assistant's are pieces of one text."""
     value = item.peek(name)
     if isinstance(value, list):
-        return "\n".join(map(read_part, item.children(name, MAX_ITEMS)))
+        return ("" if role == "assistant" else "\n").join(map(read_part, item.children(name, MAX_ITEMS)))
     if value is not None and not isinstance(value, str):
         raise wrong_type(item.param(name), "a string or an array of text parts")
     return item.text(name, default)

@@ -4,6 +4,7 @@ Call ids stay on this machine, and a model can tell whose a result is only by it
 the order of their calls, and one that would be read as another call's is refused.
 """
 
+from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
@@ -148,7 +149,11 @@ class Conversation:
         messages = (Message("system", instructions),) * bool(instructions) + self.messages()
         if not messages:
             raise body.error(field, "must hold at least one message.", "missing_required_parameter")
-        return messages
+        # A final turn is continued. One that has been continued before may come back in pieces.
+        pieces = [*takewhile(lambda each: each == Message("assistant", each.content), reversed(messages))]
+        if len(pieces) < 2:
+            return messages
+        return *messages[: -len(pieces)], Message("assistant", "".join(each.content for each in pieces[::-1]))
 
     def _assistant_speaks(self) -> bool:
         return not self._new_results and bool(self._messages) and self._messages[-1].role == "assistant"

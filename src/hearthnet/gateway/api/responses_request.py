@@ -157,7 +157,8 @@ def _read_item(item: Fields, conversation: Conversation) -> None:
     match item.choice("type", _ITEMS, default="message"):
         case "message":
             role = SPEAKERS[item.choice("role", SPEAKERS)]
-            conversation.say(Message(role, read_content(item, default="" if role == "assistant" else None)))
+            content = read_content(item, default="" if role == "assistant" else None, role=role)
+            conversation.say(Message(role, content))
             item.finish(IN_A_MESSAGE)
         case "reasoning":
             conversation.think(_read_thought(item))

@@ -63,4 +63,4 @@ def pytest_runtest_call(item):
     finally:
         done.set()
         watcher.join()
-        item.add_report_section("call", "machine", "\n".join(describe(samples)))
+        item.add_report_section("call", "machine", "\n".join(describe([*samples, sample()])))

@@ -1,6 +1,6 @@
 """A request, reduced to the fields that shape its answer. Nothing else leaves the user's machine."""
 
-from collections.abc import Iterator
+from operator import attrgetter
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -130,7 +130,7 @@ class Request(Record):
     @property
     def must_not_call(self) -> bool:
         """Whether the prompt shows earlier calls, which a model tends to imitate, and no tool is left."""
-        return not (self.tools or self.schema) and any(message.tool_calls for message in self.messages)
+        return not (self.tools or self.schema) and any(map(attrgetter("tool_calls"), self.messages))
 
     @property
     def lone_text(self) -> bool:
@@ -163,15 +163,16 @@ def day_of(ledger_time: int) -> int:
     return ledger_time // 86_400_000
 
 
-def texts(request: Request) -> Iterator[str]:
-    """All the text that goes into the prompt."""
-    yield request.schema
+def texts(request: Request) -> list[str]:
+    """All the text that goes into the prompt. With many messages, a generator takes thrice as long."""
+    found = [request.schema]
     for tool in request.tools:
-        yield from (tool.name, tool.description, tool.parameters)
+        found += tool.name, tool.description, tool.parameters
     for message in request.messages:
-        yield from (message.name, message.thought, message.content)
+        found += message.name, message.thought, message.content
         for call in message.tool_calls:
-            yield from (call.name, call.arguments)
+            found += call.name, call.arguments
+    return found
 
 
 def too_large(request: Request) -> bool:

@@ -10,6 +10,7 @@ Invariants:
 import codecs
 import re
 from collections.abc import Iterable, Iterator
+from itertools import filterfalse
 from typing import NamedTuple
 
 from hearthnet.ledger.records import Model
@@ -325,5 +326,6 @@ def text_start(model: Model, request: Request, tokens: Iterable[Token], text: st
 
 def estimate_tokens(request: Request) -> int:
     """Roughly how many tokens the prompt has, on any model."""
-    size = sum(len(text) if text.isascii() else len(text.encode()) for text in texts(request))
+    wide = filterfalse(str.isascii, found := texts(request))
+    size = sum(map(len, found)) + sum(len(text.encode()) - len(text) for text in wide)
     return size // BYTES_PER_TOKEN + 2 * len(request.messages) + 8 * len(request.tools) + 1

@@ -13,7 +13,7 @@ import pytest
 
 from hearthnet.gateway import holdback
 from hearthnet.lab.bench.workload import prose
-from hearthnet.models.request import MAX_TOOLS
+from hearthnet.models.request import MAX_MESSAGES, MAX_TOOLS
 from tests.gateway.api import test_endings
 from tests.gateway.rig import town
 
@@ -43,7 +43,9 @@ def table(draw, size):
 ODDS = {"logprobs": True, "top_logprobs": 20, "max_tokens": 1200}
 LARGEST = {
     "a document": lambda draw: (CHAT, {"messages": said(prose(str(draw.random()), 120_000)), "n": 2}),
+    "messages": lambda draw: (CHAT, {"messages": said(*draw.choices(["ok", "no"], k=MAX_MESSAGES - 1))}),
     "a continued table": lambda draw: (COMPLETION, {"prompt": table(draw, 500_000), "n": 2, "echo": True}),
+    "a list of prompts": lambda draw: (COMPLETION, {"prompt": [table(draw, 2000) for _ in range(128)]}),
     "tools": lambda draw: (
         CHAT,
         {"messages": said("Hi"), "tools": [tool(f"t{n}") for n in range(MAX_TOOLS)]},

@@ -237,8 +237,10 @@ class _Api:
             if failure := await self._catalog.catch_up(reply.parsed.request.model, until - self._now()):
                 raise Refused(failure)
             name, n = self._catalog.resolve(reply.parsed.request.model), reply.parsed.n
-            studied = []
+            studied: list[tuple[Prompt | None, Holdback | None]] = []
             for each in reply.parsed.queries[::n]:
+                if studied:
+                    await self._intake.turn(ticket, made=1)
                 prompt = structs.replace(each, model=name)
                 study = partial(_study, prompt, options)
                 studied.append(await self._reader.study(http, prompt, study, left and until - self._now()))

@@ -30,7 +30,8 @@ def encode_prompt(request: Request) -> bytes:
     for message in request.messages[: -1 if request.continues else None]:
         if message.name:
             add("name", message.name)
-        add(message.role, "".join([message.content, *map(format_call, message.tool_calls)]))
+        calls = "".join(map(format_call, message.tool_calls)) if message.tool_calls else ""
+        add(message.role, message.content + calls)
     if request.schema:
         add("json", request.schema)
     parts.extend(

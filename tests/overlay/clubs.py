@@ -4,6 +4,7 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.sides import Onlooker
 from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state.transactions import Application
 from hearthnet.overlay.client.choice import next_to_move
 from tests.gateway.rig import completed, request, route_to, tool_request
 
@@ -33,6 +34,27 @@ def start_afresh(network, sightings=None):
     network.restart(*network.gateways)
     network.world.run(10)
     return relay
+
+
+class TwinNetwork(Network):
+    """The last few relays are second ones of those who run the first."""
+
+    twins = 0
+
+    @classmethod
+    def having(cls, twins):
+        return type(cls.__name__, (cls,), {"twins": twins})
+
+    def __init__(self, seed, relays, *sizes, **options):
+        self._firsts = relays - self.twins
+        super().__init__(seed, relays, *sizes, **options)
+
+    def _add_relay(self, index, build):
+        super()._add_relay(index, build)
+        if index >= self._firsts:
+            *_, (relay, stated) = self.applications.items()
+            operator = self._relay_operators[index - self._firsts]
+            self.applications[relay] = Application.for_relay(self.keys[relay], operator, stated.address)
 
 
 class WatchedClub(Network):

@@ -6,7 +6,6 @@ import pytest
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.sides_report import SidesReport
-from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.sides import Onlooker
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.records import Parameters
@@ -15,7 +14,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.losses import Losses, losses
 from hearthnet.overlay.client import paths
 from tests.gateway.rig import completed, failed, request, tool_request
-from tests.overlay.clubs import start_afresh
+from tests.overlay.clubs import TwinNetwork, sleep, start_afresh
 
 HOUR, DAY = 3600, 86_400
 
@@ -23,15 +22,15 @@ HOUR, DAY = 3600, 86_400
 class Club:
     """Everyone runs a host, and the first few a relay. All who may read have read."""
 
-    def __init__(self, people=6, relays=4, **options):
+    def __init__(self, people=6, relays=4, twins=0, epoch_seconds=600.0, **options):
         self.options, self.asked = options, 0
-        self.network = network = Network(
+        self.network = network = TwinNetwork.having(twins)(
             1,
             relays,
             people,
             profile="mid",
             shared_operators=True,
-            parameters=Parameters(audit_rate=0.0),
+            parameters=Parameters(audit_rate=0.0, epoch_seconds=epoch_seconds),
             build_gateway=lambda _: lambda *given: Gateway(*given, **self.options),
         )
         self.onlooker, self.world = Onlooker(network), network.world
@@ -75,6 +74,28 @@ class Club:
         self.world.run(40)
         self.entries._choose()
         self.world.run(5)
+        return self
+
+    def idle(self, *sleeps, awake=45):
+        """No one asks anything, in those sleeps or after them."""
+        for seconds in sleeps:
+            sleep(self.world, seconds)
+            self.world.run(awake)
+        return self
+
+    def send_away(self, hosts):
+        """Until they are unlisted, if epochs are short."""
+        for host in hosts:
+            self.network.machines[host].crash()
+        roster = self.network.gateway.ledger.roster
+        if not self.world.run_until(lambda: roster.nodes.keys().isdisjoint(hosts), 400):
+            pytest.fail("they must be unlisted")
+        return self
+
+    def bring_back(self, hosts):
+        for host in hosts:
+            self.network.restart(host)
+        self.world.run(90)
         return self
 
     def status(self):
@@ -168,7 +189,6 @@ def test_so_it_does_after_a_crash_though_no_lease_dates_its_readers():
     assert not club.serves().crossings()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its old ledger must first reach today's date.")
 def test_weeks_for_which_it_was_off_do_not_add_to_that_week():
     club = Club().start()
     club.block(*club.entries.kept).machine.crash()
@@ -177,6 +197,94 @@ def test_weeks_for_which_it_was_off_do_not_add_to_that_week():
     club.network.restart(club.name)
     club.wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
     assert club.entries.linked
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_line_that_is_down_before_and_after_a_holiday_costs_no_entry(asks):
+    """A user who asks gets the line back within a minute. One who doesn't may leave it down for weeks."""
+    club = Club(people=5).start()
+    before = club.entries.sides.carriers
+    club.block(*club.network.relays).idle(HOUR, HOUR)
+    club.wait(8 * DAY) if asks else club.idle(8 * DAY, 8 * DAY, awake=90)
+    assert club.block().serves().entries.sides.carriers == before == club.entries.barred
+
+
+def test_an_entry_that_was_given_up_is_kept_if_it_answers_before_its_successor():
+    club = Club().start()
+    before, others = club.entries.kept, club.network.relays.keys() - club.entries.kept
+    club.block(*club.network.relays).wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
+    assert club.entries.kept != before
+    assert club.block(*others).serves().entries.kept == before and not club.crossings()
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_an_operators_other_relay_takes_the_place_of_its_first_within_entries(named):
+    club = Club(relays=6, twins=3).start()
+    (entry,) = club.entries.kept
+    (twin,) = (it for it in club.network.relays if it != entry and club.operator(it) == club.operator(entry))
+    if named:
+        club.options["entries"] = [relay.hex() for relay in club.network.relays if relay != twin]
+        club.network.restart(club.name)
+    club.block(entry)
+    if named:
+        assert club.refusal().code == "no_relays" and twin not in club.entries.sides.record.addresses
+    else:
+        assert club.serves().wait(HOUR).entries.kept == [twin] and len(club.entries.barred) == 1
+
+
+def test_a_short_drop_of_the_line_bars_no_host_later():
+    club = Club(people=5).start()
+    club.world.isolate([club.machine])
+    readings = [club.network.ask(tool_request(seed=seed)) for seed in range(6)]
+    if not club.world.run_until(lambda: club.entries.in_doubt, 12):
+        club.entries.doubt()  # It is luck whether three hosts go unheard before the links close.
+    for reading in readings:
+        reading.query.cancel()
+    assert len(club.block().idle(700, 700, 700).entries.barred) == 2
+    club.serves()
+
+
+def test_hosts_that_return_from_a_holiday_read_again():
+    club = Club(epoch_seconds=30.0).start()
+    owners = set(map(club.operator, club.network.relays)) - club.entries.barred
+    away = [host for host in club.network.hosts if club.operator(host) in owners]
+    club.send_away(away).wait(8 * DAY).block(*club.network.relays).block()
+    assert len(club.bring_back(away).serves().entries.barred) == 2
+
+
+def test_on_a_full_disk_hosts_that_were_away_read_again():
+    club = Club(epoch_seconds=30.0).start()
+    away = [host for host in club.network.hosts if club.operator(host) not in club.entries.barred][:2]
+    club.machine.store.full = True
+    club.send_away(away).bring_back(away).serves()
+
+
+@pytest.mark.parametrize("days", [-60, 60])
+@pytest.mark.parametrize("listed", [False, True])
+def test_a_wrong_date_delays_no_replacement_and_shortens_no_rest(days, listed):
+    club = Club(people=7, relays=5, epoch_seconds=30.0)
+    club.machine.skew = days * DAY
+    lost, _ = club.start().entries.kept
+    club.block(lost) if listed else club.send_away([lost])
+    assert len(club.wait(1).wait(HOUR).wait(6.8 * DAY).serves().entries.usable()) == 1
+    assert len(club.wait(0.3 * DAY).serves().entries.usable()) == 2 and not club.crossings()
+
+
+def test_a_gateway_whose_entries_have_moved_names_a_join_file_and_finds_them_in_a_later_checkpoint():
+    club = Club().start()
+    network, before = club.network, club.entries.kept
+    club.machine.crash()
+    for entry in before:
+        network.machines[entry].crash()
+        network.move(entry)
+        network.restart(entry)
+        club.world.run(30)
+    network.restart(club.name)
+    assert 0 < (message := club.refusal().message).index("join file") < message.index("start-afresh")
+    own = next(iter(network.hosts.values())).ledger
+    network.gateway.ledger.take(*checkpoints.read(network.genesis, checkpoints.pack(own.head, own.roster)))
+    club.world.run(15)
+    assert club.serves().entries.kept == before and len(club.entries.barred) == 2
 
 
 def swallow_replies(monkeypatch, club):
@@ -199,7 +307,6 @@ def test_entries_that_all_swallow_replies_are_relieved_after_a_week(monkeypatch)
     assert not club.crossings()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their test blames none unless one works.")
 def test_so_are_four_entries(monkeypatch):
     club = Club(people=12, relays=8).start()
     swallow_replies(monkeypatch, club)

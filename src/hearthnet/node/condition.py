@@ -206,9 +206,11 @@ def _unlinked(folder: Folder, contact: Contact) -> Problem:
     )
     reach = "it has lost its entries" if contact.trouble == OTHERS_ANSWER else "it reaches no relay"
     text = f"Cut off: {reach}, so the network's state is unknown. {cause}"
-    advice = "If this lasts, check the connection. After weeks away, --join with a newer link."
+    advice = "If this lasts, check the connection. If relays have moved, --join with a fresh join file."
     if folder.config.role == "gateway":
-        advice += f" If no entry will return, stop the gateway, and run: {command(folder, 'start-afresh')}."
+        advice += (
+            f" Only if no entry will return, stop the gateway, and run: {command(folder, 'start-afresh')}."
+        )
     answered = contact.trouble.startswith((HUNG_UP, OTHER_VERSION, OTHERS_ANSWER))
     return Problem(Cause.CUT_OFF, text, *_look(folder, "" if answered else advice))
 

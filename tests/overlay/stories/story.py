@@ -23,11 +23,14 @@ class AfterCleanStop(InStore):
 
 class Story(ABC):
     sightings: Sightings
+    Network = Network
 
     def __init__(self, seed, relays, hosts, **options):
         self.lot, self.named, self.told, self.served = Random(seed), [], [], 0
         self.trusted, self.storage = frozenset(), InStore
-        self.network = Network(seed, relays, hosts, build_gateway=lambda _: self.build_gateway, **options)
+        self.network = self.Network(
+            seed, relays, hosts, build_gateway=lambda _: self.build_gateway, **options
+        )
         self.world = self.network.world
         *_, (self.name, self.machine) = self.network.machines.items()
 
@@ -60,8 +63,8 @@ class Story(ABC):
     @abstractmethod
     def churn(self): ...
 
-    def tell(self, steps):
-        weights = {
+    def weights(self):
+        return {
             self.restart: 2,
             self.cut_power: 2,
             self.lose_state: 1,
@@ -75,6 +78,9 @@ class Story(ABC):
             self.start_afresh: 1,
             self.trust_a_juror: 1,
         }
+
+    def tell(self, steps):
+        weights = self.weights()
         self.use()
         for step in self.lot.choices(list(weights), list(weights.values()), k=steps):
             self.told.append(step.__name__)

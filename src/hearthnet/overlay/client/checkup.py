@@ -9,6 +9,8 @@ share under its path's key, so no relay can claim to have carried one.
    they are if the entries have no new blocks, and another candidate has.
 3. An entry loses its place only if it carried nothing while another carried half. So an outage of hosts or of
    our own link moves nothing, and nor do a few hosts and doors that choose whom they answer.
+4. Entries that count as silent are tested again while they are linked. Else a gateway that is idle, or that
+   refuses for want of the juror who rests to replace them, would never learn that they work.
 """
 
 from collections import Counter
@@ -47,6 +49,8 @@ CONGESTED_SECONDS = 15.0
 REST_SECONDS = (5.0, 80.0)
 # How often a node that uses its standbys tries its own entries again.
 RETURN_SECONDS = 120.0
+# Entries that count as silent are tested this long after a host last went unheard, and then this often.
+RETEST_SECONDS = (15.0, 60.0)
 # How long another relay's answer shows that our own link works. By then a node without a lease has scouts.
 ANSWERED_SECONDS = 60.0
 OTHERS_ANSWER = "Other relays than its entries have just answered; try again shortly."
@@ -57,6 +61,7 @@ class _Cause(Enum):
     UNLINKED = auto()
     ON_STANDBYS = auto()
     STALE = auto()
+    SUSPECTS = auto()
 
 
 class _Since:
@@ -82,6 +87,9 @@ class Checkup:
         """Of the checkup that is under way."""
         self._began = self._rested = self._others_at = -inf
         self._unheard_since, self._rest = inf, REST_SECONDS[0]
+        self._unheard_at = -inf
+        self._retested: set[Link] = set()
+        self._retest_at = -inf
         self._in_vain = False
         self._next: Timer | None = None
         self._due = inf
@@ -119,7 +127,7 @@ class Checkup:
         if self._board.keyring.shut_out:
             return
         self._board.entries.unheard.add(host.operator)
-        now = self._runtime.now()
+        now = self._unheard_at = self._runtime.now()
         self._unheard_since = min(self._unheard_since, now)
         # Guard: test_retries_do_not_multiply_the_load_on_strained_doors_and_service_returns
         if congested and now < self._unheard_since + CONGESTED_SECONDS:
@@ -146,6 +154,17 @@ class Checkup:
     def link_lost(self) -> None:
         if not self._cause:
             self._plan()
+
+    def advanced(self) -> None:
+        """A block or a lease has come."""
+        now, (quiet, period) = self._runtime.now(), RETEST_SECONDS
+        if self._cause or now < self._unheard_at + quiet or not self._board.ledger.leased():
+            return
+        suspects = self._board.entries.suspects()
+        if (links := {link for _, link in suspects}) and (now >= self._retest_at or links - self._retested):
+            self._retested, self._retest_at = links, now + period
+            self._begin(_Cause.SUSPECTS)
+            self._test(suspects, self._on_retested)
 
     def path_spoke(self, path: Path, reply: bytes, *, last: bool) -> None:
         self._carried[path.entry.id] += 1
@@ -191,6 +210,11 @@ class Checkup:
             self._end()
         else:
             self._link_all()
+
+    def _on_retested(self, hosts: int) -> None:
+        for entry in self._carried:
+            self._board.entries.carried(entry)
+        self._end()
 
     def _await_news(self, height: int) -> None:
         ledger = self._board.ledger

@@ -13,17 +13,22 @@ class Dates:
 
     def __init__(self, runtime: Runtime, ledger: Callable[[], float]) -> None:
         """`ledger` gives the date of the newest block."""
-        self.now, self._wall = runtime.now, runtime.wall
+        self.now, self.wall = runtime.now, runtime.wall
+        self.lead = 0
+        """How far the machine's clock is ahead of the ledger's. One that is wrong can still count days."""
         self._ledger = ledger
         self._block, self._seen_at = ledger(), runtime.now()
 
-    def earliest(self) -> float:
+    def by_ledger(self) -> float:
         """The ledger's date goes on by the timer, which no one sets. Time that it was off doesn't count."""
         now = self.now()
         if (block := self._ledger()) != self._block:
             self._block, self._seen_at = block, now
-        return min(self._wall(), block + now - self._seen_at)
+        return block + now - self._seen_at
+
+    def earliest(self) -> float:
+        return min(self.wall() - self.lead, self.by_ledger())
 
     def latest(self) -> float:
         """With a lease, this is not too early even if the machine's clock is."""
-        return max(self._wall(), self._ledger())
+        return max(self.wall() - self.lead, self._ledger())

@@ -1,7 +1,8 @@
 """Which of a gateway's entries carry nothing, and since when. Losing this only delays their replacement."""
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 from contextlib import suppress
+from math import inf
 
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
@@ -13,45 +14,79 @@ from hearthnet.overlay.client.dates import Dates
 GRACE_SECONDS = 600
 # A start heeds the last test of the entries for this long, so that no bad moment orders them for good.
 TESTED_SECONDS = 7 * 86_400
+# How long an entry must fail anew before it is given up: with a lease, and while our own line may be down.
+RETRY_SECONDS = {True: 20.0, False: 60.0}
+# In that second case the user must also go on asking for this long. One who just finds the line down doesn't.
+ASKING_SECONDS = 30.0
 
-_TESTED, _SINCE = b"gateway/silent entries", b"gateway/silent since"
+SENT_BACK, DOUBTED = b"gateway/silent entries", b"gateway/doubted entries"
+_SINCE, _SINCE_BY_LEDGER = b"gateway/silent since", b"gateway/silent since, by the ledger"
 _DATES: Codec[tuple[tuple[Id, int], ...]] = Codec(tuple[tuple[Id, int], ...])
 
 
 class Silence:
-    def __init__(self, dates: Dates, store: Store) -> None:
+    def __init__(self, dates: Dates, store: Store, needed_at: Callable[[], float] = lambda: inf) -> None:
+        """`needed_at` says when a successor would last have been of use, by the timer."""
         self._dates = dates
+        self._needed_at = needed_at
         self._store = store
-        self._since = self._load(_SINCE)
-        """By operator."""
-        self._given_up: set[bytes] = set()
+        self.since = self._load(_SINCE)
+        """By operator, on the machine's clock."""
+        self._since_by_ledger = self.since | self._load(_SINCE_BY_LEDGER)
+        self._retried: dict[bytes, float] = {}
+        """Since when those that are overdue have failed again, by the timer."""
+        self._spell: object = None
+        self.given_up: set[bytes] = set()
+        """The operators whose places are free."""
 
-    def sent_back(self) -> set[bytes]:
-        """The relays that were linked and carried nothing, while another did."""
-        return {relay for relay, until in self._load(_TESTED).items() if until > self._dates.latest()}
+    def marked(self, mark: bytes) -> set[bytes]:
+        """The relays that were last `SENT_BACK`, or `DOUBTED`."""
+        return {relay for relay, until in self._load(mark).items() if until > self._dates.wall()}
 
-    def note_sent_back(self, relays: Set[bytes]) -> None:
-        self._save(_TESTED, dict.fromkeys(relays, round(self._dates.latest() + TESTED_SECONDS)))
+    def mark(self, mark: bytes, relays: Set[bytes]) -> None:
+        self._save(mark, dict.fromkeys(relays, round(self._dates.wall() + TESTED_SECONDS)))
 
     def note(self, silent: Set[bytes], unknown: Set[bytes]) -> None:
         """These operators are `silent` now. Nothing has changed for the `unknown`, and all others work."""
-        now = round(self._dates.latest())
-        since = {each: min(now, self._since.get(each, now)) for each in silent | unknown & self._since.keys()}
-        if since != self._since:
-            self._since = since
-            self._save(_SINCE, since)
+        operators = silent | unknown & self.since.keys()
+        for key, since, date in (
+            (_SINCE, self.since, round(self._dates.wall())),
+            (_SINCE_BY_LEDGER, self._since_by_ledger, round(self._dates.by_ledger())),
+        ):
+            if (new := {each: min(date, since.get(each, date)) for each in operators}) != since:
+                since.clear()
+                since |= new
+                self._save(key, since)
 
     def lasting(self) -> set[bytes]:
         """The operators for whom a replacement should rest."""
         return self._longer_than(GRACE_SECONDS)
 
-    def give_up(self, untried: Set[bytes]) -> set[bytes]:
-        """Those whose replacement has had its week. The `untried` must first fail again, after a restart."""
-        self._given_up = self._longer_than(GRACE_SECONDS + sides.REST_SECONDS) - (untried - self._given_up)
-        return self._given_up
+    def overdue(self) -> set[bytes]:
+        """Those whose replacement has had its week."""
+        return self._longer_than(GRACE_SECONDS + sides.REST_SECONDS)
+
+    def give_up(self, dialled: Set[bytes], silent: Set[bytes], woke: float, leased: bool) -> None:
+        """One that is overdue and still `dialled` goes only on a fresh failure, for a user who needs it.
+
+        What failed before a start, a sleep or a new lease may have been our own line.
+        """
+        now, needed, overdue = self._dates.now(), self._needed_at(), self.overdue()
+        before, self._spell = self._retried if self._spell == (woke, leased) else {}, (woke, leased)
+        self._retried = {
+            each: before.get(each, now) for each in silent & overdue if now < needed + GRACE_SECONDS
+        }
+        latest = min(now - RETRY_SECONDS[leased], inf if leased else needed - ASKING_SECONDS)
+        failed = {each for each, since in self._retried.items() if since <= latest}
+        # Guard: test_a_line_that_is_down_before_and_after_a_holiday_costs_no_entry
+        # Without it: self.given_up = overdue
+        self.given_up = overdue - (dialled - self.given_up - failed)
 
     def _longer_than(self, seconds: float) -> set[bytes]:
-        return {each for each, since in self._since.items() if since + seconds <= self._dates.earliest()}
+        """Each clock is compared with itself, so one that is steadily wrong makes no difference."""
+        wall, ledger = self._dates.wall() - seconds, self._dates.by_ledger() - seconds
+        by_ledger = self._since_by_ledger
+        return {each for each, since in self.since.items() if since <= wall and by_ledger[each] <= ledger}
 
     def _load(self, key: bytes) -> dict[bytes, int]:
         with suppress(PeerError):  # It is missing or damaged.

@@ -2,13 +2,18 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from contextlib import contextmanager
+from pathlib import Path
 
+from hearthnet.cli import links
 from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.launch.ports import reserve_anywhere
 from hearthnet.node.client import fetch
+from hearthnet.node.folder import Folder
+from hearthnet.node.joining import parse_join_file
 
 
 class Person:
@@ -32,6 +37,11 @@ class Person:
                 process.kill()
         assert (process.returncode, "Traceback" in output) == (status, False), output
         return output
+
+    def short_link(self, folder):
+        """As `network share` would give it in a larger network."""
+        link = re.search(r"hearthnet:\S+", self.run("network", "share", "--dir", folder))[0]
+        return links.short_link(parse_join_file(link, "the link"), Folder(Path(folder)))
 
     def status(self):
         return json.loads(

@@ -146,7 +146,7 @@ def test_a_folder_with_another_roles_key_says_so(person, net, tmp_path):
 
 
 def test_a_short_link_brings_a_gateway_in_and_an_edit_of_its_genesis_is_named(person, net):
-    link = person.run("network", "share", "--dir", net.relays[0].dir).strip()
+    link = person.short_link(net.relays[0].dir)
     assert len(link) < 200
     with person.running("gateway", "--join", f"'{link}'", "--http", person.http):
         assert Folder(person.home / "gateway").checkpoint
@@ -156,7 +156,7 @@ def test_a_short_link_brings_a_gateway_in_and_an_edit_of_its_genesis_is_named(pe
 
 
 def test_no_command_goes_round_a_proxy_that_is_down(person, net):
-    link = person.run("network", "share", "--dir", net.relays[0].dir).strip()
+    link = person.short_link(net.relays[0].dir)
     proxy = ("--proxy", f"socks5://{person.unused}")
     assert "proxy" in person.run("gateway", "--join", link, *proxy, status=1)
     assert "proxy" in person.run("gateway", "--join", "https://localhost/network.json", *proxy, status=1)

@@ -21,7 +21,7 @@ def test_a_checkpoint_brings_every_role_in_after_the_founders_addresses_are_gone
             net.leave(relay)
 
         user, volunteer, keeper = (Person(tmp_path / name, net) for name in ("user", "volunteer", "keeper"))
-        link = user.run("network", "share", "--dir", heir.dir).strip()
+        link = user.short_link(heir.dir)
         with ThreadPoolExecutor(6) as founders:
             vote = ("network", "add-model", "standin-small", "--dir")
             said = "".join(founders.map(lambda host: user.run(*vote, host.dir), net.hosts))

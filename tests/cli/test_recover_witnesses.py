@@ -1,6 +1,5 @@
 """On real processes: no recovery or waiver resumes without a witness, and a club can always find one."""
 
-import re
 import shutil
 import subprocess
 import sys
@@ -174,7 +173,7 @@ def test_operators_restart_a_club_on_the_word_of_a_host_that_is_new(club, short)
     club.cut_power()
     share = "network", "share", "--dir", club.relays[0].dir
     if short:
-        (link,) = re.findall(r"hearthnet:via:\S+", club.person.run(*share))
+        link = club.person.short_link(club.relays[0].dir)
     else:
         club.person.run(*share, "--out", link := club.home / "link.json")
     joining = "host", "--join", link, "--http", club.person.http

@@ -6,7 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from hearthnet.cli import links
 from hearthnet.lab.devnet import wait_for
+from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder
 from hearthnet.overlay.client.sides import RECORD
 from tests.cli.person import Person
@@ -55,7 +57,7 @@ class User(Person):
 
 
 def link_of(person):
-    return re.search(r"hearthnet:via:\S+", person.run("network", "share")).group()
+    return person.short_link(person.home / "relay")
 
 
 @pytest.fixture
@@ -66,6 +68,14 @@ def user(tmp_path, six):
         assert "is running" in made.run("start-afresh", status=1)
     made.let_all_read()
     return made
+
+
+def test_a_clubs_link_chooses_none_of_the_entries(tmp_path, six):
+    link, home = re.search(r"hearthnet:\S+", six.people[3].run("network", "share"))[0], tmp_path / "gateway"
+    (folder := Folder(home, as_node=True)).path.mkdir()
+    folder.write_config(GatewayConfig())
+    links.take_offer(links.read_offer(link, folder), folder)
+    assert folder.checkpoint and not folder.sides_path.exists()
 
 
 def test_a_join_links_relay_is_one_of_the_two_entries(user, six):

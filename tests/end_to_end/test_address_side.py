@@ -1,6 +1,5 @@
 """On real processes, nothing that a user types shows the address to a reader. A proxy notes every dial."""
 
-import re
 import shutil
 import signal
 import time
@@ -68,7 +67,7 @@ def test_no_restart_setting_link_or_command_dials_a_reader(tmp_path):
         seen = set(proxy.asked)
         entries = [person for person in six.people[:4] if person.address in seen]
         readers = [person for person in six.people[:4] if person.address not in seen]
-        link = re.search(r"hearthnet:via:\S+", readers[0].run("network", "share"))[0]
+        link = readers[0].short_link(readers[0].home / "relay")
         assert len(entries) == len(seen) == 2
 
         with user.running("gateway", "--join", link):

@@ -16,7 +16,7 @@ from urllib.response import addinfourl
 import msgspec
 import pytest
 
-from hearthnet.cli import links, setup
+from hearthnet.cli import links, network, setup
 from hearthnet.cli.main import main
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.launch.plan import Plan
@@ -196,6 +196,24 @@ def test_a_new_node_replaces_and_removes_none_of_its_owners_files(tmp_path):
         (tmp_path / name).touch()
     programs.remove_copies(Folder(tmp_path))
     assert sorted(os.listdir(tmp_path)) == ["rehearsal-notes", "rehearsal-saturday", "source"]
+
+
+@pytest.mark.parametrize("hosts", [11, 12])
+def test_only_among_twelve_hosts_is_a_shared_link_short(monkeypatch, capsys, hosts):
+    monkeypatch.setattr(network, "visit", lambda *_: JoinFile.of(GENESIS))
+    monkeypatch.setattr(network, "checkpoints", Mock(read=lambda *_: (None, Mock(pooled=range(hosts)))))
+    monkeypatch.setattr(network, "short_link", lambda *_: "short")
+    prepare("host", "--join", LINK)
+    assert main(["network", "share"]) == 0
+    assert capsys.readouterr().out.strip() == ("short" if hosts == 12 else LINK)
+
+
+def test_a_new_gateway_dials_no_invitations_relay(monkeypatch):
+    monkeypatch.setattr(links, "ask_relays", ask := AsyncMock(return_value={}))
+    link = links._Link(GENESIS.network(), {bytes(32): "127.0.0.1:2000"}, b"a ticket", bytes(32))
+    with pytest.raises(SetupError, match="network share"):
+        prepare("gateway", "--join", "hearthnet:via:" + pack_link(link))
+    assert not ask.called
 
 
 def test_a_damaged_checkpoint_keeps_no_restriction_from_being_saved():

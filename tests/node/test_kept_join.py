@@ -1,16 +1,18 @@
 """A `--join` that was left in a node's command neither stops its start nor chooses a branch for it."""
 
+import asyncio
 import errno
 import os
 import shutil
 import tempfile
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.cli import links
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.gateway.service import GatewayService
 from hearthnet.lab.ledgersim.cluster import Cluster
 from hearthnet.ledger.follow import disk, marks
 from hearthnet.ledger.follow.messages import Loss
@@ -156,6 +158,25 @@ def test_a_damaged_genesis_or_its_digest_is_named_with_a_remedy_that_works(monke
     assert str(folder.path / name) in str(refusal.value)
     folder.genesis_path.unlink()
     assert prepare("gateway", "--join", USUAL).genesis == GENESIS
+
+
+def test_a_gateway_that_is_cut_off_reads_each_new_checkpoint_of_its_users_host(monkeypatch):
+    host, taken = prepare("host", "--join", JoinFile.of(GENESIS, checkpoint(5)).link()), []
+    gateway = Mock(folder=prepare("gateway", "--join", JoinFile.of(GENESIS).link()), following=lambda: False)
+    gateway._gateway.ledger = Mock(linked=False, take=lambda head, roster: taken.append(head.height))
+    files = iter([None, None, b"damaged", checkpoint(9)])
+
+    async def sleep(seconds):
+        if (file := next(files, "no more")) == "no more":
+            raise InterruptedError
+        if file:
+            host.checkpoint_path.write_bytes(file)
+            os.utime(host.checkpoint_path, (len(file),) * 2)
+
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    with pytest.raises(InterruptedError):
+        asyncio.run(GatewayService.attend(gateway))
+    assert taken == [5, 9]
 
 
 def test_a_gateway_whose_entries_are_down_asks_only_their_standbys_before_its_links(monkeypatch):

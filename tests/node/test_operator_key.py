@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from hearthnet.cli import doctor
 from hearthnet.node import files
 from hearthnet.node.errors import SetupError
 from tests.node.test_failed_starts import LINK, home, prepare  # noqa: F401
@@ -21,6 +22,24 @@ def test_nodes_that_are_set_up_together_get_one_operator(home, monkeypatch):  # 
     monkeypatch.setattr(files, "sync_file", overtaken)
     assert [prepare("host", "--join", LINK).operator.id] == others
     assert sorted(each.name for each in home.iterdir()) == ["host", "operator.key", "relay"]
+
+
+@pytest.mark.parametrize("stray_default", [False, True])
+def test_a_new_node_takes_the_operator_of_the_node_beside_it(home, tmp_path, stray_default):  # noqa: F811
+    mine = prepare("host", "--join", LINK).operator.id
+    (home / "operator.key").unlink()
+    if stray_default:
+        files.ensure_key(home / "operator.key")
+    assert prepare("relay", "--join", LINK, "--address", "127.0.0.1:7").operator.id == mine
+
+
+def test_doctor_finds_one_persons_two_operators(tmp_path):
+    files.ensure_key(other := tmp_path / "other.key")
+    host = prepare("host", "--join", LINK)
+    relay = prepare("relay", "--join", LINK, "--address", "127.0.0.1:7", "--operator", other)
+    assert doctor._keys(host, [host])
+    with pytest.raises(SetupError, match="two people"):
+        doctor._keys(host, [host, relay])
 
 
 def test_a_key_is_made_where_there_are_no_hard_links(tmp_path, monkeypatch):

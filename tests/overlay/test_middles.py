@@ -11,7 +11,7 @@ from hearthnet.ledger.records import Node, Role
 from hearthnet.ledger.roster import Rehoused
 from hearthnet.models.engine import Busy
 from hearthnet.overlay.client.attempt import End
-from hearthnet.overlay.client.health import Outcome
+from hearthnet.overlay.client.health import MAX_SCORE, Outcome
 from hearthnet.overlay.client.routes import add_doors
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Crowding, Fault
@@ -139,6 +139,21 @@ def test_an_entry_that_is_not_in_use_is_no_door_while_others_may_work():
     shares = watch_shares(network)
     Trial(network).finish()
     assert len(shares) == 5 and kept[-1] not in {door for _, door, _ in shares}
+
+
+def test_an_entry_that_carried_an_earlier_try_of_the_prompt_is_no_door():
+    network = town()
+    client, roster, host = network.gateway.client, network.gateway.ledger.roster, host_of(network)
+    former, exposure = entries(network)[0].key.id, client.exposure()
+    Trial(network, host=host_of(network, 1), exposure=exposure).completes()
+    client.entries.failed(former, MAX_SCORE)
+    network.world.run(2)
+    other = next(door for door in roster.doors(host) if door.id not in client.entries.kept)
+    roster.apply([Rehoused(host.number, (other.number, roster.nodes[former].number))])
+    network.relays[other.id]._deliver = lambda *cell: None
+    shares = watch_shares(network)
+    Trial(network, exposure=exposure).finish()
+    assert {door for _, door, _ in shares} == {other.id}
 
 
 @pytest.mark.parametrize("seed", range(1, 11))

@@ -23,6 +23,7 @@ from hearthnet.node.access import check_exposure
 from hearthnet.node.condition import Cause, Problem, worst_first
 from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
 from hearthnet.node.errors import SetupError, reporting
+from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.process import bind_error
 from hearthnet.node.state import check_checkpoint, check_state
@@ -60,7 +61,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     report = _Report()
-    for folder in options.folders(args.dir):
+    for folder in (folders := options.folders(args.dir)):
         print(folder.path)
         if not report.check(partial(_settings, folder)):
             continue
@@ -69,7 +70,7 @@ def run(args: argparse.Namespace) -> int:
         report.check(partial(check_state, folder))
         problems: list[Problem] = []
         report.check(partial(_process, folder, problems))
-        if all([report.check(partial(_keys, folder)), report.check(partial(_genesis, folder))]):
+        if all([report.check(partial(_keys, folder, folders)), report.check(partial(_genesis, folder))]):
             try:
                 told = {each.cause for each in problems}  # The node knows since when, so its word is kept.
                 seen = visit(folder, partial(_network, report))
@@ -85,7 +86,14 @@ def _settings(folder: Folder) -> str:
     return f"the settings are a {folder.config.role}'s"
 
 
-def _keys(folder: Folder) -> str:
+def _keys(folder: Folder, folders: list[Folder]) -> str:
+    nodes = [each for each in folders if exists(each.operator_path) and exists(each.network_path)]
+    for other in nodes if folder in nodes else ():
+        if other.operator.id != folder.operator.id and other.genesis == folder.genesis:
+            raise SetupError(
+                f"{other.path} has another operator, so gateways take you for two people, and may show you "
+                "both an address and its prompts; have one node leave, and make it anew with --operator"
+            )
     operator = "" if folder.config.role == "gateway" else f", operator {folder.operator.id.hex()[:8]}"
     return f"only their owner can read the keys: node {folder.key.id.hex()[:8]}{operator}"
 

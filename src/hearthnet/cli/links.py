@@ -167,6 +167,8 @@ def _admitted(folder: Folder, runtime: Runtime, link: _Link) -> dict[bytes, str]
             "Ask for a new link, or a join file"
         )
     joined, relays = exists(folder.genesis_path), folder.permitted(link.relays)
+    if link.invitation and not joined:  # It is short even in a club, where its relay would stay an entry.
+        raise SetupError("that link invites a host or relay; for a gateway, use: hearthnet network share")
     with contextlib.ExitStack() as closing:
         ledger = closing.enter_context(contextlib.closing(Visit(folder))).ledger if joined else None
         sides = closing.enter_context(borrow_sides(folder, runtime, ledger, must_save=True))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hearthnet.cli import options, votes
 from hearthnet.cli.links import short_link
+from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.messages import Membership, WantMembership
 from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.gate import GRACE_MS
@@ -37,6 +38,8 @@ from hearthnet.node.visit import Visit, visit, visit_as_member
 # The longest link, since Linux passes at most 128 KB in one argument, and the longest that any chat carries.
 _MAX_LINK = 100_000
 _CHAT_MESSAGE = 2000
+# Among fewer, a gateway keeps a short link's relay as an entry, which would show whose link it joined by.
+_HOSTS_FOR_SHORT_LINKS = 12
 _MAX_LINK_DAYS = 90
 
 _BANNED = "that node or its operator is banned for good, and no invitation brings it back"
@@ -108,7 +111,11 @@ def _create(args: argparse.Namespace) -> None:
 
 def _share(args: argparse.Namespace) -> None:
     folder = options.joined(args.dir)[-1]
-    _deliver(file := visit(folder, _shared_file), args.out, folder)
+    file = visit(folder, _shared_file)
+    hosts = len(checkpoints.read(file.genesis, file.checkpoint)[1].pooled)
+    # Guard: test_a_clubs_link_chooses_none_of_the_entries
+    # Without it: _deliver(file, args.out, folder)
+    _deliver(file, args.out, folder if hosts >= _HOSTS_FOR_SHORT_LINKS else None)
     if file.secret:
         _tell("Send that in private. Whoever has it gets answers, until the founders next vote for private.")
 

@@ -270,16 +270,34 @@ def test_a_wrong_date_delays_no_replacement_and_shortens_no_rest(days, listed):
     assert len(club.wait(0.3 * DAY).serves().entries.usable()) == 2 and not club.crossings()
 
 
-def test_a_gateway_whose_entries_have_moved_names_a_join_file_and_finds_them_in_a_later_checkpoint():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like entries that are gone.")
+def test_a_user_who_goes_on_asking_over_a_line_that_is_dead_for_a_week_loses_no_juror():
+    club = Club(people=5).start()
+    club.block(*club.network.relays).wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
+    assert len(club.block().entries.barred) == 2
+
+
+def club_whose_entries_moved():
+    """While the gateway was off."""
     club = Club().start()
-    network, before = club.network, club.entries.kept
     club.machine.crash()
-    for entry in before:
-        network.machines[entry].crash()
-        network.move(entry)
-        network.restart(entry)
+    for entry in club.entries.kept:
+        club.network.machines[entry].crash()
+        club.network.move(entry)
+        club.network.restart(entry)
         club.world.run(30)
-    network.restart(club.name)
+    club.network.restart(club.name)
+    return club
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only readers' relays could tell it.")
+def test_a_clubs_gateway_finds_entries_that_have_all_moved_by_itself():
+    assert club_whose_entries_moved().wait(1).wait(1).entries.linked
+
+
+def test_a_gateway_whose_entries_have_moved_names_a_join_file_and_finds_them_in_a_later_checkpoint():
+    club = club_whose_entries_moved()
+    network, before = club.network, club.entries.kept
     assert 0 < (message := club.refusal().message).index("join file") < message.index("start-afresh")
     own = next(iter(network.hosts.values())).ledger
     network.gateway.ledger.take(*checkpoints.read(network.genesis, checkpoints.pack(own.head, own.roster)))

@@ -56,6 +56,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Remembering who has read a conversation](who-has-read.md) | Short hashes of prompts, on disk before they leave, and a detour where no entry may carry one. Replaced by two sides. |
 | [Readers of texts, found by their pieces](pieces-of-texts.md) | A sample of each long text's pieces, in any role, and a count of uses to tell templates. Replaced by two sides. |
 | [Proxies](proxies.md) | One rule for how any command dials, a proxy for hosts, and what slow proxies and the kernel really do |
+| [Giving up an entry](giving-up-an-entry.md) | Only on a fresh failure, for a user who is asking, so that a gateway's own trouble costs no juror |
 | [Two sides for each gateway](two-sides.md) | Each operator may see the address or read, whatever the text, and changes only after a week on neither |
 | [Testing entries](testing-entries.md) | Lone shares through all candidates at once, and six standbys |
 | **The gateway** | |

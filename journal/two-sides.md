@@ -87,6 +87,8 @@ lease, so a clock that was a year ahead costs a week and not a year.
 
 ### Replacing an entry
 
+*0.8.0 added to this: see [Giving up an entry](giving-up-an-entry.md).*
+
 An entry is silent if it is unlisted, can't be dialled, or swallows seven paths in a row. A club's are all silent once no host is heard. After ten minutes the next in the order stops reading, and it takes over a week later.
 In a club it waits even if it has never read. Else one person's day off would put a third of six on the address side, and the next loss would stop tool calls.
 
@@ -218,7 +220,19 @@ No one node learns more. But one person who runs the middle and the host sees a 
 |---|---|
 | Draw the entries as if no link had been dialled | The sender reads nothing for a week either, so five people would have no tool calls in their first (argued) |
 | Leave one's own relay off the address side | A link's word for whose relay it names can be false, and friends gain nothing. Not built |
-| **The guides use a file for one's own gateway** | Friends' links stay a known issue |
+| The guides use a file for one's own gateway | 0.7.0's choice. Friends' links stayed a known issue |
+| **Under twelve hosts, `network share` gives the long link** | Chosen in 0.8.0. It dials no one, but has thousands of characters, so a chat may need a file. Invitations stay short, and a new gateway refuses those |
+
+A gateway that has joined by a short link keeps its entries.
+
+## Two gaps that stay
+
+**An entry can be a door.** 0.7.0 kept the entries in use from a request's doors, but forgot them at its next try. The prompt now remembers them, which `test_an_entry_that_carried_an_earlier_try_of_the_prompt_is_no_door` shows.
+Under five relay operators the gap stays. Among four, with two entries, a third operator's host has one other door, so if that is off, each path to it ends at an entry. We tried dropping those paths. In all ten seeds of the test of that case the host was lost, which among six people leaves too few readers for a tool call.
+
+**A reader who becomes an entry can carry a conversation that it read.** Any rule that prevents this must either know which texts that operator has read, or never dial it. The first is 0.6.0's register, which missed excerpts and quotes,
+and no record can find a paraphrase. The second makes every reader one for good. In a club everyone has read within a day, so a gateway then dies with its first entries. We ran that in `experiments/sides.py`, for twelve gateways and a year.
+Among six people they had no entry for 7.3% of the time, where the rule gives 0.2%, and only one for 35%, against 15%. Among twelve it was 0.5% and 16%, against 0 and 0.5%.
 
 ## Scripts
 

@@ -26,6 +26,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
 - [Retries deepen an overload](retries-deepen-an-overload.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
@@ -100,6 +101,13 @@ for another bug.
 
 ## Fixed
 
+- [A gateway that was offline gave up entries that worked](offline_gateway_gives_up_entries_that_work.md)
+- [An entry's operator's second relay was never used](entrys_second_relay_is_never_used.md)
+- [Hosts that returned from a holiday were barred](hosts_back_from_a_holiday_are_barred.md)
+- [On a full disk, a gateway lost each host that had been away](full_disk_loses_each_host_that_was_away.md)
+- [A short drop of the line stopped tool calls half an hour later](short_drop_of_the_line_bars_a_third_host.md)
+- [A gateway whose date was wrong kept a lost entry](wrong_date_keeps_a_lost_entry.md)
+- [A new node ignored the operator of the node beside it](new_node_ignores_the_operator_of_the_node_beside_it.md)
 - [`leave` at an old copy said that the node had left](leave_at_an_old_copy_says_has_left.md)
 - [Nodes with swapped keys were told to wait](swapped_keys_are_told_to_wait.md)
 - [A paused host loaded its model for a trial](paused_host_loads_its_model_for_a_trial.md)

@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -26,6 +27,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
 - [Retries deepen an overload](retries-deepen-an-overload.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)

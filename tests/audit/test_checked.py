@@ -201,8 +201,8 @@ def test_a_gateway_whose_jurors_are_behind_sends_no_query_to_a_young_key(monkeyp
 
 @pytest.mark.parametrize(
     ("rules", "out"),
-    [(4, False), (5, False), (6, False), (transcript.RULES, True)],
-    ids=["0.4.0", "0.5.0", "0.6.0", "today"],
+    [(4, False), (5, False), (6, False), (7, False), (transcript.RULES, True)],
+    ids=["0.4.0", "0.5.0", "0.6.0", "0.7.0", "today"],
 )
 def test_no_answer_that_was_signed_under_the_last_releases_rules_convicts(monkeypatch, rules, out):
     town = Town(audit_rate=1.0)

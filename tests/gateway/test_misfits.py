@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.gateway.outcome import Completion, Failure, Options
+from hearthnet.gateway.outcome import AuditState, Completion, Failure, Options
 from hearthnet.ledger.records import Standing
 from hearthnet.models.standin.engine import _Writing
 from tests.gateway.rig import completed, failed, request, right_answer, tool_request, town
@@ -81,3 +81,11 @@ def test_with_no_other_host_to_ask_the_misfit_is_named_at_once():
     auditor.usable = lambda host: host.id == only
     reading = network.ask(JSON, misfits(1, whole=True))
     assert failed(network, reading) == MISFIT and writers(reading) == [only]
+
+
+def test_jurors_must_pass_the_answer_that_follows_a_misfit():
+    """Where every honest answer misfits, asking again would only give a cheat a second draw."""
+    network = town(audit_rate=0.0)
+    first, second = (network.ask(JSON, misfits(count, whole=True)) for count in (0, 1))
+    assert completed(network, first).audit is AuditState.NOT_DRAWN
+    assert completed(network, second).audit is AuditState.PASSED

@@ -238,3 +238,13 @@ def test_no_completed_answer_has_a_call_value_or_thought_that_its_model_did_not_
             assert got in allowed, (seed, case)
             tally[bool(got), bool(case.quotes), bool(case.calls)] += 1
     assert len(tally) == 8, "answers with and without quotes and calls must both complete and fail"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It begins as a key that the schema forbids")
+def test_a_text_with_an_unescaped_quote_before_a_comma_and_a_quote_is_not_cut(model, weights):
+    schema = '{"properties": {"text": {"type": "string"}}, "additionalProperties": false}'
+    request, vocabulary = ask(schema=schema), Vocabulary(weights)
+    case = Case(written=[Quoted('{"text": "Sizes 5", "6" and 7"}')])
+    with closing(Grammars(vocabulary)) as grammars:
+        answer = write(vocabulary, grammars.compile(request, Thought.NEVER), case)
+    assert read(model, request, answer, 1) in (None, ("", {"text": 'Sizes 5", "6" and 7'}, []))

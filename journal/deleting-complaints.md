@@ -48,3 +48,5 @@ Who has the popular texts' slots moves these by about 4 points, so only the gap 
 
 The tests of the mechanism went with it: the gateway's file for complaints, seven of `tests/relay/test_crowding.py` and two of `tests/routing/test_rivals.py`. One of them also showed that doors leave out hosts that only judge, which
 `test_hosts_that_only_judge_make_no_writer_look_crowded` now does by the outcome.
+
+A second reader, a model, went through every test that this and [the one peak](one-peak.md) changed. It found that replacement weaker than the original, since eight writers of 20 set a door's limit either way. With four it fails on the mistake that it is for. The rest were as strict, or tested only what was deleted.

@@ -1,4 +1,4 @@
-# A lease can last 24 s, where 20 is promised
+# A lease can last 28 s, where 20 is promised
 
 Status: open
 
@@ -9,7 +9,7 @@ by 4 s, the lease ends 24 s after it was made. A ban still holds within 30 s.
 
 With relays' clocks 2 s off as well, it [can be 28 s](../agreeing-on-a-date.md).
 
-A tester, a model, noticed that an answer could complete under a head of 28 s, which with the same errors is 32 s, where the manual said 30. That limit is now 26 s, so a stalled ledger
+A tester, a model, noticed that an answer could complete under a head of 28 s, which with the same errors is 32 s, where the manual said 30. That limit became 26 s, so a stalled ledger
 lets answers finish for 2 s less: `tests/gateway/test_guards.py::test_no_answer_completes_under_a_head_that_wrong_dates_could_make_30_s_old`.
 
 **Cause.** The node gets the same messages as from right clocks and a prompt head, 4 s later. So it can only shorten every lease.
@@ -57,3 +57,6 @@ The first costs up to 8 s inside promise 4's 30, and we keep it.
 
 With dates and clocks both as wrong as allowed, a head that looks 26 s old can be 34. So an answer could complete 4 s after promise 4's limit. It now needs a head under 22 s, and the test above allows for all four errors.
 Answers get 4 s less to finish while the ledger stalls. The manual's 20 s for a lease is still missed.
+
+**A second reading.** A model that wrote none of this checked the arithmetic, and ran the three attempts' tests again. Each fails as told, and the third fails seven tests of slow disks. It added that a true 20 s needs leases of 12 s, not 16, which fails four tests.
+So 20 s costs refusals, and is not shown to be impossible. The bug stays open.

@@ -15,3 +15,6 @@ A tester, a model, whose part was the ledger, found it with the script `dropped_
 **Cost.** A key is good once over a third of the seats hold its secret, and such a seat never does. Those are cheats' seats, which the design keeps under a third.
 
 **Test.** `test_a_dropped_cheats_relay_is_told_no_later_secret`.
+
+**What the fix broke.** A second tester, a model, showed with `last_founder_with_a_dropped_host_locks_everyone_out` that a lone founder whose host was dropped could then make no secret, so her vote shut everyone out. Where every founder is barred, their relays are now spared:
+they could vote for a public network anyway. `test_a_barred_founders_relay_may_make_a_secret_only_if_no_other_founder_can` shows it.

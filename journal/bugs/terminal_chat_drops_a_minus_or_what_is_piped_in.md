@@ -11,3 +11,6 @@ A tester, a model, whose part was the clients, found it with the script `termina
 **Fix.** Only a first or last `-` stands for it. If standard input is a pipe or a file and is not sent, the command says so. We don't read it unasked, since that would swallow the input of a shell loop that calls the command.
 
 **Test.** `test_a_minus_among_the_words_is_sent_and_input_that_is_not_sent_is_named`.
+
+**A tester of the fix,** a model, found with `terminal_chat_fixes_miss_other_kinds_of_input` that a closed standard input now crashed it, that a socket brought no note, and that a read-only terminal showed nothing that was typed. Those are fixed.
+A first `--` among unquoted words is still taken as the end of the options, as by any command.

@@ -6,7 +6,8 @@ from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import Watched, serving
 from hearthnet.ledger.state import draft
 from hearthnet.ledger.state.ageing import lead_by_record
-from hearthnet.ledger.state.transactions import Dispute, Leave, Opinion, decode_transaction
+from hearthnet.ledger.state.gates import may_offer
+from hearthnet.ledger.state.transactions import Dispute, Leave, Opinion, Privacy, decode_transaction
 from tests.ledger.book_rig import Rig, key, names
 
 
@@ -314,3 +315,16 @@ def test_under_a_quorums_blunders_suspend_no_one(rig):
     assert serving(rig.node("h0"))
     rig.block(*rig.findings("h0", Opinion.BLUNDER, jurors[26:27]))
     assert rig.standing("h0") is Standing.SUSPENDED
+
+
+@pytest.mark.parametrize("others", [0, 1])
+def test_a_barred_founders_relay_may_make_a_secret_only_if_no_other_founder_can(others):
+    rig = Rig()
+    founders = sorted(rig.roster.founders.everyone)
+    relay = rig.node("r0")
+    for operator in [relay.operator, *(each for each in founders if each != relay.operator)][
+        : -others or None
+    ]:
+        rig.book._tables.barred[operator] = 0
+    assert rig.decree(Privacy(True, 0)).used
+    assert may_offer(rig.roster, relay.id, bytes(32)) is not bool(others)

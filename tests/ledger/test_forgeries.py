@@ -190,7 +190,7 @@ def test_queries_are_refused_after_a_long_decline_until_the_founders_accept_it()
 
 
 @pytest.mark.parametrize("members", [8, 14, 20, 40])
-def test_a_club_that_slowly_loses_most_members_is_served_and_passes_no_forgery(members):
+def test_a_club_that_slowly_loses_most_members_is_served_or_told_to_shrink_and_passes_no_forgery(members):
     rig, everyone, count = Rig(hosts=members, epoch_seconds=86_400), names("h", members), 3 * members // 20
     colluders, honest = everyone[:count], everyone[count:]
     while len(honest) > 4:

@@ -57,9 +57,9 @@ def test_idle_hosts_of_another_kind_make_no_host_look_crowded():
 def test_hosts_that_only_judge_make_no_writer_look_crowded():
     network = town(hosts=20, relays=6)
     hosts = list(network.hosts)
-    only_judge(network, hosts[8:])
+    only_judge(network, hosts[4:])
     for _ in range(6):
-        for relay, host in product(network.relays.values(), hosts[:8]):
+        for relay, host in product(network.relays.values(), hosts[:4]):
             assert not relay._crowds.admit(relay.ledger.roster.nodes[host], Crowding.NONE)
         network.world.run(HOUSEKEEPING_SECONDS)
 

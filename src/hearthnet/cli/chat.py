@@ -64,12 +64,12 @@ def _find_gateway(args: argparse.Namespace) -> tuple[str, str, bytes]:
 
 
 def _is_redirected() -> bool:
-    """Whether standard input is a pipe or a file, and not a terminal or the null device."""
+    """Whether standard input is a pipe, a socket or a file, and not a terminal or the null device."""
     try:
-        mode = os.fstat(sys.stdin.fileno()).st_mode
+        mode = os.fstat(sys.stdin.fileno()).st_mode if sys.stdin else 0
     except OSError:
         return False
-    return stat.S_ISFIFO(mode) or stat.S_ISREG(mode)
+    return stat.S_ISFIFO(mode) or stat.S_ISSOCK(mode) or stat.S_ISREG(mode)
 
 
 def _read_question(words: list[str], chat: Chat) -> str:

@@ -43,7 +43,7 @@ def keyboard() -> Iterator[Callable[[str], str]]:
 
     def read_line(prompt: str) -> str:
         sys.stdout.flush()
-        os.dup2(output if os.isatty(output) else 0, 1)
+        os.dup2(next(filter(os.isatty, (output, 2)), 0), 1)  # Standard input may be open only for reading.
         try:
             return input(prompt)
         finally:

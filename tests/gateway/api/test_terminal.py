@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -233,6 +234,15 @@ def test_the_last_answer_is_flagged_without_another_question(front, monkeypatch,
     monkeypatch.setattr(chat_client, "note", lambda text: "'one' wrong" in text and flagged.set())
     Chat(front.url, "", None, None, audit=False).converse(lambda prompt: next(lines))
     assert flagged.is_set()
+
+
+def test_a_closed_standard_input_is_no_error_and_a_socket_is_named(front, monkeypatch, capsys):
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        for stdin in None, theirs:
+            monkeypatch.setattr("sys.stdin", stdin)
+            assert main(["chat", "--url", front.url, "Hi"]) == 0
+            assert ("is not sent" in capsys.readouterr().err) is bool(stdin)
 
 
 def test_a_long_paste_is_asked_whole_though_the_answers_are_piped(front):

@@ -37,10 +37,14 @@ def may_offer(roster: Roster, node_id: bytes, key: bytes) -> bool:
 
 
 def shut(draft: Draft) -> None:
-    # A jury drops only hosts, since unlisting a relay could halt a small ledger.
+    # A jury drops only hosts, since unlisting a relay could halt a small ledger. Some founder must make the
+    # key. Where all are barred, they could as well vote for a public network, so barring them gains nothing.
+    founders = draft.roster.founders.everyone
+    spared = founders if all(founder in draft.barred for founder in founders) else ()
     for node, _ in draft.census():
-        if node.role is Role.RELAY and node.operator in draft.barred and not node.barred:
-            draft.relist(node.id, barred=True)
+        barred = node.operator in draft.barred and node.operator not in spared
+        if node.role is Role.RELAY and barred != node.barred:
+            draft.relist(node.id, barred=barred)
     before = draft.roster.gate
     draft.emit(Gate(draft.time, earlier=before.keys if before.since else None))
 

@@ -77,5 +77,5 @@ def test_a_recovery_finds_the_few_survivors_of_many_relays(monkeypatch):
 
     monkeypatch.setattr(command, "answers", answers)
     ledger = SimpleNamespace(addresses=lambda: addresses)
-    visitor = SimpleNamespace(some_relays=lambda: drawn, ledger=ledger, runtime=None)
+    visitor = SimpleNamespace(some_relays=lambda: drawn, permitted=dict, ledger=ledger, runtime=None)
     assert list(asyncio.run(command._some_survivors(visitor)).values()) == ["relay199"]

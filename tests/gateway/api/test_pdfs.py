@@ -347,7 +347,7 @@ def test_a_letter_counts_only_as_its_font_shows_it(front, font, shown):
 
 def test_a_file_s_own_spelling_of_a_shape_cannot_bring_a_hidden_sentence(front):
     spelt = b"/Span <</ActualText (%s)>> BDC %s EMC " % (b"Secret words. " * 9, placed((9, 90, 400, b"x")))
-    assert read(front, pdf(says("A long heading") + spelt)).split()[-2:] == ["heading", "\ufffd"]
+    assert read(front, pdf(says("A long heading") + spelt)).split()[-2:] == ["heading", "x"]
 
 
 STRIPES = b"q 600 0 0 800 0 0 cm BI /W 400 /H 1 /BPC 1 /CS /G ID %s EI Q " % (b"\x55" * 50)
@@ -431,6 +431,22 @@ def test_what_an_annotation_shows_is_sent_in_its_place(front, kind, page):
     note, look, said = NOTES[kind]
     file = filled(note, b"] %s /Spare [" % page, drawn=placed((9, 20, 300, b"Date:")), look=look)
     assert " ".join(read(front, file).split()) == f"[Page 1] Town: {said} Date:"
+
+
+@pytest.mark.parametrize("flags", [0, 1])
+def test_a_stamp_that_pages_share_is_read_on_each(front, flags):
+    stamp = b"/Subtype /Stamp /F %d /Rect [60 395 159 415] /AP <</N 5 0 R>>" % flags
+    file = pdf(says("One"), says("Two"), notes=b"4 0 R", fourth=b"<<%s>>" % stamp)
+    scan = re.search(rb"5 0 obj\n(.*?)\nendobj", file, re.S)[1]
+    file = file.replace(scan, _stream(OSLO, b"/BBox [0 0 99 20]").ljust(len(scan)))
+    assert " ".join(read(front, file).split()) == "[Page 1] One Oslo [Page 2] Two Oslo"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only recognising the shapes could tell")
+def test_a_font_that_misnames_its_letters_is_not_believed(front):
+    file = pdf(says("Pay 100", "Arabic"), fourth=_stream(b"1 beginbfchar <31> <0039> endbfchar"))
+    old = b"/Encoding <</Differences [97 /uni0627]>>"
+    assert "900" not in read(front, file.replace(old, b"/ToUnicode 4 0 R".ljust(len(old))))
 
 
 def test_a_layer_that_is_off_stays_off_beside_an_annotation(front):

@@ -22,6 +22,8 @@ _IN_SYMBOL = (
     + UNKNOWN * 33
     + "€ϒ′≤⁄∞ƒ♣♦♥♠↔←↑→↓°±″≥×∝∂•÷≠≡≈…⏐⎯↵ℵℑℜ℘⊗⊕∅∩∪⊃⊇⊄⊂⊆∈∉∠∇®©™∏√⋅¬∧∨⇔⇐⇑⇒⇓◊⟨®©™∑"  # noqa: RUF001
 ).ljust(224, UNKNOWN)
+# The most letters that are drawn as one, in a European script and in others.
+_LIGATURE, _SYLLABLE = 3, 12
 # Symbol has these of Latin-1 too. The first are nearly always meant, and the others are as often its arrows.
 _MEANT, _DOUBTFUL = "µ×÷", "¬®©"  # noqa: RUF001
 
@@ -59,7 +61,8 @@ def _spell(symbol: bool, doubtful: bool, code: int) -> str:
 def cluster(text: object) -> tuple[int, str] | None:
     """The group of texts that this one belongs to and what they spell together, if the file says so.
 
-    In Indic scripts and Thai, a syllable's shapes don't follow its letters one by one.
+    In Indic scripts and Thai, a syllable's shapes don't follow its letters one by one. A longer spelling is
+    taken from the text, so that its shapes are read: it could say more than the page shows.
     """
     for at in range(raw.FPDFPageObj_CountMarks(text)):
         mark, size = raw.FPDFPageObj_GetMark(text, at), ctypes.c_ulong()
@@ -68,5 +71,7 @@ def cluster(text: object) -> tuple[int, str] | None:
             raw.FPDFPageObjMark_GetParamBlobValue(mark, b"ActualText", spelt, size, size)
             coding = {b"\xfe\xff": "utf-16", b"\xff\xfe": "utf-16", b"\xef\xbb": "utf-8-sig"}
             said = bytes(spelt).decode(coding.get(bytes(spelt[:2]), "latin-1"), "replace")
-            return ctypes.addressof(mark.contents), said
+            if said and len(said) <= (_LIGATURE if min(said) < "\u0300" else _SYLLABLE):
+                return ctypes.addressof(mark.contents), said
+            raw.FPDFPageObjMark_RemoveParam(text, mark, b"ActualText")
     return None

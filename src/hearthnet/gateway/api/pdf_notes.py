@@ -31,7 +31,6 @@ class Notes:
         """It changes the page."""
         self._form = form
         every = (raw.FPDFPage_GetAnnot(page, at) for at in range(raw.FPDFPage_GetAnnotCount(page)))
-        # A link's description is not shown, and is often its address.
         self._notes = [(each, _is_shown(each)) for each in every]
         if any(shown for _, shown in self._notes):
             self._flatten(page, number)
@@ -49,6 +48,7 @@ class Notes:
             if not shown or raw.FPDFAnnot_HasKey(note, b"OC"):
                 raw.FPDFAnnot_SetFlags(twin, raw.FPDF_ANNOT_FLAG_HIDDEN)
                 continue
+            raw.FPDFAnnot_SetFlags(twin, raw.FPDF_ANNOT_FLAG_NONE)
             raw.FPDFAnnot_SetFlags(note, raw.FPDF_ANNOT_FLAG_HIDDEN)
             if self._is_tick_box(note):
                 left, bottom, right, top = _place(note)
@@ -65,6 +65,13 @@ class Notes:
         for _ in range(min(own, raw.FPDFFormObj_CountObjects(layer))):
             raw.FPDFFormObj_RemoveObject(layer, raw.FPDFFormObj_GetObject(layer, 0))
         page.insert_obj(layer)
+
+    def close(self) -> None:
+        """Another page may have the same annotations."""
+        for note, shown in self._notes:
+            if shown:
+                raw.FPDFAnnot_SetFlags(note, raw.FPDF_ANNOT_FLAG_NONE)
+            raw.FPDFPage_CloseAnnot(note)
 
     def entries(self, sight: Sight, words: list[Word]) -> list[Word]:
         """The words with each tick as a sign, and a mark where an entry holds more than it shows."""
@@ -132,6 +139,7 @@ class Notes:
 
 
 def _is_shown(note: object) -> bool:
+    """A link's description is not, and is often its address."""
     return (
         raw.FPDFAnnot_GetSubtype(note) != raw.FPDF_ANNOT_LINK and not raw.FPDFAnnot_GetFlags(note) & _UNSHOWN
     )

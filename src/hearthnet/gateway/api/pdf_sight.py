@@ -6,7 +6,6 @@ Places are in pixels, from the top left of the page when it is turned so that mo
 """
 
 import math
-import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterator
 from ctypes import addressof, c_double, c_ubyte
@@ -20,7 +19,8 @@ from pypdfium2 import raw
 
 from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts, cluster
 from hearthnet.gateway.api.pdf_ink import CONTRAST, Box, Ink, around
-from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN, Word, is_backwards
+from hearthnet.gateway.api.pdf_letters import FOUND, TYPED, Letter, correct, follows, kind
+from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN, Word
 
 # Pixels to a point, and the most pixels of a page.
 _SCALE, _PIXELS = 2, 8_000_000
@@ -32,30 +32,7 @@ _DEEPEST = 100
 _TURN_STRIDE = 5
 # These are in font sizes. A small letter's middle, over the baseline. An underline and a bar lie outside it.
 _BAND = 0.2, 0.38
-# The least gap between words, and that where PDFium has found one or the letters before it touch.
-_SPACE, _NARROW = 0.2, 0.11
-# A font may have digits of its own whose feet are raised above the first, or heads lowered under the second.
-_RAISED, _LOWERED = 0.2, 0.36
-# No script has more letters than this to a font size of width.
-_DENSEST = 12
 _BLANKS = frozenset((9, 10, 13, 32, 160))
-_FOUND, _TYPED = 1, 2
-
-
-@dataclass(slots=True)
-class _Letter:
-    text: str
-    ink: Box
-    along: float
-    end: float
-    base: float
-    """These three are measured along and across its own line."""
-    size: float
-    turn: int
-    """In degrees."""
-    gap: int
-    """Whether a space was `_TYPED` before it, or `_FOUND` by PDFium."""
-    hidden: bool = False
 
 
 @dataclass
@@ -68,12 +45,21 @@ class _Text:
     sin: float
     turn: int
     spell: Callable[[int], str]
-    letters: list[_Letter] = field(default_factory=list)
+    letters: list[Letter] = field(default_factory=list)
+
+
+# The page's text objects in the order of their drawing, with what they spell if they are a cluster.
+_Groups = dict[int, tuple[str, list[pypdfium2.PdfObject]]]
 
 
 class Sight:
     def __init__(self, page: pypdfium2.PdfPage, fonts: Fonts) -> None:
         """It turns the page, and switches its texts off."""
+        self.parts = list(page.get_objects(max_depth=_DEEPEST))
+        written, groups = [each for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT], _Groups()
+        for part in written:
+            key, said = cluster(part.raw) or (addressof(part.raw.contents), "")
+            groups.setdefault(key, (said, []))[1].append(part)
         self._page, self._fonts, letters = page, fonts, _upright(page)
         scale = self._scale = min(_SCALE, math.sqrt(_PIXELS / (page.get_width() * page.get_height())))
         self._width, self._height = (math.ceil(each * scale) for each in page.get_size())
@@ -82,17 +68,15 @@ class Sight:
         turned = pypdfium2.PdfMatrix().translate(-left, -bottom).rotate(page.get_rotation())
         left, _, _, top = turned.on_rect(left, bottom, right, top)
         self._matrix = turned.translate(-left, -top).scale(scale, -scale).get()
-        self.parts = list(page.get_objects(max_depth=_DEEPEST))
-        written = [each for each in self.parts if each.type == raw.FPDF_PAGEOBJ_TEXT]
         _switch([each.raw for each in written], False)
         self._bare = self._draw([])
         self.ink = Ink(self._bare, self._width)
-        texts = self._texts(letters.raw, written)
+        texts = list(self._accounted(self._texts(letters.raw), groups))
         self._letters = [letter for text in texts for letter in text.letters]
         self.spelt = "".join([letter.text for letter in self._letters])
         """With the hidden letters, since a font at fault may also draw nothing."""
         self._look(texts)
-        _correct(self._letters)
+        correct(self._letters)
         self.words = list(self._words(self._letters))
         for order, word in enumerate(self.words, 1):
             word.order = order
@@ -112,12 +96,8 @@ class Sight:
     def box(self, left: float, bottom: float, right: float, top: float) -> Box:
         """That of a place in the page's own measures."""
         a, b, c, d, e, f = self._matrix
-        x0, x1, y0, y1 = (
-            a * left + c * top,
-            a * right + c * bottom,
-            b * left + d * top,
-            b * right + d * bottom,
-        )
+        x0, x1 = a * left + c * top, a * right + c * bottom
+        y0, y1 = b * left + d * top, b * right + d * bottom
         x0, x1 = (x0, x1) if x0 < x1 else (x1, x0)
         y0, y1 = (y0, y1) if y0 < y1 else (y1, y0)
         return Box(int(x0 + e), int(y0 + f), int(x1 + e) + 1, int(y1 + f) + 1)
@@ -128,8 +108,8 @@ class Sight:
             place = part.get_matrix().on_rect(*place)
         return self.box(*place)
 
-    def _texts(self, page: object, written: list[pypdfium2.PdfObject]) -> list[_Text]:
-        """In the order in which they are drawn."""
+    def _texts(self, page: object) -> dict[int, _Text]:
+        """By their objects' addresses."""
         found: dict[int, _Text] = {}
         (a, b, c, d, e, f), gap, text = self._matrix, 0, None
         x, y, x0, x1, y0, y1 = (c_double() for _ in range(6))
@@ -137,7 +117,7 @@ class Sight:
         for at in range(raw.FPDFText_CountChars(page)):
             code, named = raw.FPDFText_GetUnicode(page, at), not raw.FPDFText_HasUnicodeMapError(page, at)
             if named and code in _BLANKS:
-                gap = max(gap, _FOUND if raw.FPDFText_IsGenerated(page, at) else _TYPED)
+                gap = max(gap, FOUND if raw.FPDFText_IsGenerated(page, at) else TYPED)
             elif part := raw.FPDFText_GetTextObject(page, at):
                 if not (text := found.get(key := addressof(part.contents))):
                     text = found[key] = self._text(page, at, part)
@@ -153,11 +133,9 @@ class Sight:
                 else:
                     raw.FPDFText_GetLooseCharBox(page, at, loose)
                     width = abs(a * (loose.right - loose.left) + c * (loose.top - loose.bottom))
-                text.letters.append(
-                    _Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap)
-                )
+                text.letters.append(Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap))
                 gap = 0
-        return list(self._accounted(found, written))
+        return found
 
     def _text(self, page: object, at: int, part: object) -> _Text:
         raw.FPDFText_GetMatrix(page, at, turn := raw.FS_MATRIX())
@@ -165,53 +143,32 @@ class Sight:
         x, y = size * (a * turn.a + c * turn.b), size * (b * turn.a + d * turn.b)
         cos, sin = (x / length, y / length) if (length := math.hypot(x, y)) else (1.0, 0.0)
         size = abs(size) * math.hypot(turn.c, turn.d) * self._scale
-        return _Text(
-            [part],
-            max(size, 1),
-            cos,
-            sin,
-            round(math.degrees(math.atan2(sin, cos))) % 360,
-            self._fonts.speller(part),
-        )
+        angle = round(math.degrees(math.atan2(sin, cos))) % 360
+        return _Text([part], max(size, 1), cos, sin, angle, self._fonts.speller(part))
 
-    def _accounted(self, found: dict[int, _Text], written: list[pypdfium2.PdfObject]) -> Iterator[_Text]:
+    def _accounted(self, found: dict[int, _Text], groups: _Groups) -> Iterator[_Text]:
         """A cluster becomes one letter. So does a text in which PDFium finds none, unless it is a copy."""
-        groups: dict[int, tuple[str | None, list[pypdfium2.PdfObject]]] = {}
-        for part in written:
-            key, said = cluster(part.raw) or (addressof(part.raw.contents), None)
-            groups.setdefault(key, (said, []))[1].append(part)
-        inked = cache(
-            lambda: {
-                (each.ink.left // 4, each.ink.top // 4) for text in found.values() for each in text.letters
-            }
-        )
-        spaced = False
+        places = (each.ink for text in found.values() for each in text.letters)
+        inked, spaced = cache(lambda: {(each.left // 4, each.top // 4) for each in places}), False
         for said, parts in groups.values():
             known = [each for part in parts if (each := found.get(addressof(part.raw.contents)))]
             if known and spaced:  # PDFium drops a space that is drawn by itself.
-                known[0].letters[0].gap = known[0].letters[0].gap or _FOUND
+                known[0].letters[0].gap = known[0].letters[0].gap or FOUND
             spaced = not known
-            if said is None and known:
+            if known and not said:
                 yield known[0]
             elif not (inks := [box for box in map(self.bounds, parts) if min(box.width, box.height) > 1]):
                 continue
             elif known:
                 text, ink = known[0], around(inks)
                 first = text.letters[0]
-                end = max(x * text.cos + y * text.sin for x in ink[::2] for y in ink[1::2])
-                fits = said and len(said) <= _DENSEST * (1 + (end - first.along) / text.size)
-                first.text = "".join(map(text.spell, map(ord, said))) if said and fits else UNKNOWN
-                first.ink, first.end, text.letters, text.parts = (
-                    ink,
-                    end,
-                    [first],
-                    [each.raw for each in parts],
-                )
+                first.end = max(x * text.cos + y * text.sin for x in ink[::2] for y in ink[1::2])
+                first.text, first.ink = "".join(map(text.spell, map(ord, said))), ink
+                text.letters, text.parts = [first], [each.raw for each in parts]
                 yield text
             elif inked().isdisjoint(_squares(inks[0])):
-                letter = _Letter(
-                    UNKNOWN, ink := around(inks), ink.left, ink.right, ink.bottom, ink.height, 0, 0
-                )
+                ink = around(inks)
+                letter = Letter(UNKNOWN, ink, ink.left, ink.right, ink.bottom, ink.height, 0, 0)
                 yield _Text([each.raw for each in parts], ink.height, 1, 0, 0, chr, [letter])
 
     def _look(self, texts: list[_Text]) -> None:
@@ -238,11 +195,11 @@ class Sight:
                     # At a box's end, a letter's side may stick out.
                     letter.hidden = not self._shows(drawn, letter.ink.grown(-(letter.ink.width // 4), 0))
 
-    def _words(self, letters: list[_Letter]) -> Iterator[Word]:
+    def _words(self, letters: list[Letter]) -> Iterator[Word]:
         """Runs of letters that are alike in line, size and mark."""
-        runs: list[list[_Letter]] = []
+        runs: list[list[Letter]] = []
         for letter in letters:
-            if runs and _follows(runs[-1], letter):
+            if runs and follows(runs[-1], letter):
                 runs[-1].append(letter)
             else:
                 runs.append([letter])
@@ -258,11 +215,11 @@ class Sight:
                 yield word
                 continue
             # A word or a number is marked whole, and so is a turned line.
-            parts = [list(part) for _, part in groupby(run, lambda each: each.turn or _kind(each.text))]
+            parts = [list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))]
             for crossed, alike in groupby(parts, lambda part: any(map(self._is_crossed, part))):
                 yield self._word([each for part in alike for each in part], CROSSED * crossed)
 
-    def _is_crossed(self, letter: _Letter) -> bool:
+    def _is_crossed(self, letter: Letter) -> bool:
         cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))
         level, size = abs(cos) > abs(sin), letter.size
         tall = min(letter.ink.height if level else letter.ink.width, 0.7 * size)
@@ -274,7 +231,7 @@ class Sight:
         )
         return self.ink.crosses(Box(min(xs), min(ys), max(xs) + 1, max(ys) + 1), level)
 
-    def _word(self, letters: list[_Letter], mark: str) -> Word:
+    def _word(self, letters: list[Letter], mark: str) -> Word:
         first, ink = letters[0], self._within(around([each.ink for each in letters]))
         text = HIDDEN if first.hidden else "".join([each.text for each in letters]).strip()
         if first.turn or not ink.width * ink.height:
@@ -282,9 +239,7 @@ class Sight:
             return Word(text, ink, ink.left, ink.right, base, first.size, mark, alone=bool(first.turn))
         left, right = min([each.along for each in letters]), max([each.end for each in letters])
         left, right = max(left, 0), min(right, self._width)
-        return Word(
-            text, ink, left, right, first.base, first.size, mark, first.gap == _TYPED, bool(first.gap)
-        )
+        return Word(text, ink, left, right, first.base, first.size, mark, first.gap == TYPED, bool(first.gap))
 
     def _within(self, box: Box) -> Box:
         left, top, right, bottom = box
@@ -331,56 +286,6 @@ def _room(size: int, with_text: bool) -> bytearray:
 def _squares(box: Box) -> Iterator[tuple[int, int]]:
     """Of four pixels' width, those where the box's first letter has its top left corner."""
     return product(range(box.left // 4 - 1, box.left // 4 + 2), range(box.top // 4 - 1, box.bottom // 4 + 1))
-
-
-def _correct(letters: list[_Letter]) -> None:
-    """Wherever an upright letter's ink is not where its code would have it, the ink counts."""
-    recent = ""  # The last letters, with ^ and _ for those that were raised and lowered here.
-    for letter in letters:
-        if letter.turn or letter.hidden:
-            continue
-        text, size = letter.text, letter.size
-        head, foot = (letter.base - letter.ink.top) / size, (letter.base - letter.ink.bottom) / size
-        if foot > _RAISED and text.isascii() and text.isalnum():
-            letter.base, letter.size, text = letter.base - 0.35 * size, 0.65 * size, "^"
-        elif head < (0.55 if recent.endswith(("^/", "/_")) else _LOWERED) and text in "0123456789":
-            letter.base, letter.size, text = letter.base + 0.15 * size, 0.65 * size, "_"
-        elif foot > 2.5 * _RAISED and unicodedata.category(text[0]) == "Lo":
-            letter.text = UNKNOWN  # It is an accent, which the file takes for its whole syllable.
-        elif text == "m" and head < 0.65 and -0.35 < foot < -0.12 - 1 / size:
-            letter.text = UNKNOWN  # With a tail it is a mu, in a font whose name doesn't tell.
-        recent = recent if text == recent[-1:] == "_" else recent[-1:] + text
-    # Chinese and Japanese may run downwards, with each letter upright.
-    wide = [each for each in letters if each.text > "\u2e80" and not each.turn]
-    steps = ((a, b) for a, b in pairwise(wide) if abs(a.along - b.along) < a.size / 2)
-    down = {id(each): each for a, b in steps if 0.5 < (b.base - a.base) / a.size < 1.5 for each in (a, b)}
-    for each in down.values() if 2 * len(down) > len(wide) else ():
-        each.along, each.end, each.base, each.turn = each.base - each.size, each.base, -each.along, 90
-
-
-def _kind(text: str) -> object:
-    """It is the same for all of a number, or of a word in a script that has spaces."""
-    return 1 if text in "0123456789.," else 2 if text.isalpha() and text < "\u0e00" else object()
-
-
-def _follows(word: list[_Letter], letter: _Letter) -> bool:
-    """Whether it goes on with that word. A turned or hidden line is one word, with its spaces."""
-    last = word[-1]
-    size, whole = last.size, bool(last.turn) or last.hidden
-    if last.hidden != letter.hidden or last.turn != letter.turn or abs(letter.size - size) > 0.05 * size:
-        return False
-    if abs(letter.base - last.base) > 0.1 * size:
-        return False
-    gap = (letter.along - last.end) / size
-    if gap < 0 and letter.along < last.along + 0.4 * (last.end - last.along) and letter.ink != last.ink:
-        accented = any(unicodedata.category(each.text[-1]) in ("Mn", "Sk", "Lm") for each in (last, letter))
-        return (accented or is_backwards(letter.text)) and letter.end > last.along - 2 * _SPACE * size
-    tight = not last.turn and len(word) > 1 and last.along - word[-2].end < 0.03 * size
-    if letter.gap == _TYPED or gap > (_NARROW if letter.gap or tight else _SPACE):
-        letter.gap = letter.gap or _FOUND
-        letter.text = " " * (whole and gap < 1) + letter.text
-        return whole and gap < 1
-    return True
 
 
 def _upright(page: pypdfium2.PdfPage) -> pypdfium2.PdfTextPage:

@@ -12,7 +12,7 @@ import sys
 import zlib
 from base64 import a85decode
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from math import prod
 
 import pypdfium2
@@ -82,7 +82,8 @@ def _pages(data: bytes) -> Iterator[str]:
     found, fonts = False, Fonts(data)
     for number, page in enumerate(document, 1):
         raw.FORM_OnAfterLoadPage(page, form)
-        text = _text(page, number, form, fonts)
+        with closing(Notes(page, number, form)) as notes:
+            text = _text(Sight(page, fonts), notes, number)
         found |= bool(text.replace(HIDDEN, "").replace(DRAWING, "").replace(_PICTURES, "").strip())
         yield f"[Page {number}]\n{text}".strip()
         raw.FORM_OnBeforeClosePage(page, form)
@@ -108,9 +109,7 @@ def _check_streams(data: bytes, decrypted: bool) -> None:
             raise _Refused("it is damaged.")
 
 
-def _text(page: pypdfium2.PdfPage, number: int, form: object, fonts: Fonts) -> str:
-    notes = Notes(page, number, form)
-    sight = Sight(page, fonts)
+def _text(sight: Sight, notes: Notes, number: int) -> str:
     if sight.spelt.count(UNKNOWN) > _UNKNOWN_SHARE * len(sight.spelt):
         raise _Refused(f"the fonts of page {number} don't say what their letters are. {_USE_OCR}")
     backwards = sum(map(is_backwards, sight.spelt))

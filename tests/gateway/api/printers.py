@@ -94,6 +94,16 @@ class Chromium:
         )
         return f"<table style='border-collapse: collapse; font-size: {size}pt'>{''.join(body)}</table>"
 
+    def sum(self, rows):
+        looks = "", "border-bottom: 1px solid", ""
+        cells = (
+            f"<tr><td width=200>{a}<td style='{look}'>{b}" for (a, b), look in zip(rows, looks, strict=True)
+        )
+        return f"<table style='font-size: 10pt'>{''.join(cells)}</table>"
+
+    def large(self, words):
+        return f"<span style='font-size: 32pt'>{words}</span>"
+
     def struck(self, words, how):
         return f"<s style='text-decoration-style: {how}'>{words}</s>"
 
@@ -162,6 +172,15 @@ class Typst:
         return (
             f"#text({size}pt, table(columns: ({', '.join(f'{each}pt' for each in widths)}), {look}, {cells}))"
         )
+
+    def sum(self, rows):
+        cells = ", ".join(f"[{each}]" for row in rows for each in row)
+        return (
+            f"#table(columns: (150pt, auto), inset: 3pt, stroke: none, table.hline(y: 2, start: 1), {cells})"
+        )
+
+    def large(self, words):
+        return f"#text(32pt, {self.text(words)[1:]})"
 
     def struck(self, words, how):
         return f'#strike(stroke: (dash: "{how}"))[{words}]'
@@ -251,11 +270,11 @@ class LibreOffice:
         return f'<text:p text:style-name="{style}">{sized}</text:p>'
 
     def columns(self, words):
-        name = self._style("section", '><style:columns fo:column-count="2" fo:column-gap="12pt"')
-        style = next(each for each in self._styles if self._styles[each] == name)
-        self._styles[style + "</style:section-properties>"] = self._styles.pop(style)
+        two = '<style:columns fo:column-count="2" fo:column-gap="12pt"/>'
+        style = f'style:family="section"><style:section-properties>{two}</style:section-properties>'
+        name = self._styles.setdefault(style, "columns")
         said = self.line(words, align="justify")
-        return f'<text:section text:style-name="{name}" text:name="{name}">{said}</text:section>'
+        return f'<text:section text:style-name="{name}" text:name="{words}">{said}</text:section>'
 
     def bullets(self, items, size):
         listed = (f"<text:list-item>{self.line(each, size=size)}</text:list-item>" for each in items)
@@ -291,6 +310,13 @@ class LibreOffice:
             )
             + "</table:table>"
         )
+
+    def sum(self, rows):
+        rows = [[name, self.underlined(value) if at == 1 else value] for at, (name, value) in enumerate(rows)]
+        return self.table(rows, [150, 50], 11, False, "right")
+
+    def large(self, words):
+        return self._span(words, 'fo:font-size="32pt"')
 
     def struck(self, words, how):
         return self._span(words, f'style:text-line-through-style="solid" {how}')

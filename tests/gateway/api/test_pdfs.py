@@ -326,6 +326,17 @@ def test_words_stand_where_the_page_has_them_in_whatever_order_they_are_drawn(fr
     assert read(front, pdf(placed(*labels, *values))).split()[2:] == ["Income", "9", "Debts", "41"]
 
 
+def test_long_answers_that_are_drawn_after_all_questions_stay_beside_them(front):
+    rows = [
+        (b"Where did you live in the year 200%d?" % n, b"At number %d of the long street" % n)
+        for n in range(5)
+    ]
+    drawn = placed(
+        *((9, 20 + 200 * side, 400 - 12 * n, row[side]) for side in (0, 1) for n, row in enumerate(rows))
+    )
+    assert read(front, pdf(drawn)).split()[2:] == b" ".join(map(b" ".join, rows)).decode().split()
+
+
 def test_a_power_of_a_power_is_no_digit_of_it(front):
     assert read(front, pdf(placed((10, 20, 400, b"2"), (7, 26, 404, b"3"), (5, 30, 407, b"2")))).endswith(
         "2^{3^{2}}"

@@ -63,6 +63,7 @@ def prose(printer, random):
         reads(*parts),
     )
     yield [printer.columns(flowing := words(random, 90))], reads(flowing)
+    yield [printer.columns(flowing := words(random, 80).title())], reads(flowing)
 
 
 def receipts_and_slides(printer, random):
@@ -185,6 +186,26 @@ def numbers(printer, random):
     yield [printer.line("About", printer.power("10", power), "cells")], reads(f"About 10^{{{power}}} cells")
     key, letter = random.choice([("m", "μ"), ("W", "Ω"), ("D", "Δ")])
     yield [printer.line("Give 50", printer.symbol(key) + "g", "daily")], reads(f"Give 50 {letter}g daily")
+    yield [printer.line(printer.large("$19"), "buys 12 500 ml")], reads("$19 buys 12 500 ml")
+    rows = [[name, str(random.randrange(100, 999))] for name in ("Sales", "Costs", "Profit")]
+    yield [printer.sum(rows)], reads(*map(" ".join, rows))
+
+
+def formulas(printer, random):
+    """Among lines of prose, which their raised parts come close to."""
+    if isinstance(printer, Typst):
+        a, b, c = random.sample("23456789", 3)
+        for formula, said in (
+            (f"sqrt({a}) + {b}", f"√ [Bar over: {a}] + {b}"),
+            (f"sqrt({a} + {b})", f"√ [Bar over: {a} + {b}]"),
+            (f"(sqrt({b}) {a})/{c}", f"[√ [Bar over: {b}] {a} over {c}]"),
+            (f"({a}/{b})/{c}", f"[[{a} over {b}] over {c}]"),
+            (f"{a}^({b}^{c})", f"{a}^{{{b}^{{{c}}}}}"),
+            (f"{a}^({b}/{c})", f"{a}^{{[{b} over {c}]}}"),
+            (f"0.{a}overline({b})", f"0.{a} [Bar over: {b}]"),
+        ):
+            before, after = words(random, 22), words(random, 22)
+            yield [printer.line(before, f"${formula}$", after)], reads(before, said, after)
 
 
 def scripts(printer, random):
@@ -195,7 +216,7 @@ def scripts(printer, random):
     yield [printer.line(printer.text(each), size=random.randint(10, 16)) for each in lines], reads(*lines)
 
 
-KINDS = prose, receipts_and_slides, tables, forms, strikes, stamps, numbers, scripts
+KINDS = prose, receipts_and_slides, tables, forms, strikes, stamps, numbers, formulas, scripts
 
 
 @pytest.mark.parametrize("program", [LibreOffice, Chromium, Typst])

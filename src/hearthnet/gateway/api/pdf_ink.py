@@ -7,6 +7,7 @@ Those two are a page's furniture. All other ink is reported by its place, whatev
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
+from functools import cached_property
 from operator import and_, or_
 from typing import NamedTuple
 
@@ -190,9 +191,10 @@ class Ink:
         pixels = b"".join([self._drawn[at + left : at + right] for at in starts])
         return not pixels or all(max(pixels[at::4]) - min(pixels[at::4]) <= CONTRAST for at in range(3))
 
+    @cached_property
     def bars(self) -> list[Box]:
         """Level lines that touch nothing else."""
-        return [box for box, _ in self._edges.patches() if box.height <= min(2 * THIN, box.width)]
+        return [box for box, _ in self._edges.patches() if box.height <= min(2 * THIN, box.width - 2)]
 
     def shapes(self) -> list[Box]:
         """All that is no rule, and no short side or round corner between rules."""

@@ -66,18 +66,26 @@ def follows(word: list[Letter], letter: Letter) -> bool:
     """Whether it goes on with that word. A turned or hidden line is one word, with its spaces."""
     last = word[-1]
     size, whole = last.size, bool(last.turn) or last.hidden
+    gap, level = (
+        (letter.along - last.end) / min(size, letter.size),
+        abs(letter.base - last.base) <= 0.1 * size,
+    )
+    # PDFium also finds spaces beside powers and between clusters. But an f may hang over a true one.
+    if letter.gap == FOUND and gap < (
+        -0.05 if level and not last.turn and max(last.text, letter.text) < "\u0900" else _NARROW
+    ):
+        letter.gap = 0
     if last.hidden != letter.hidden or last.turn != letter.turn or abs(letter.size - size) > 0.05 * size:
         return False
-    if abs(letter.base - last.base) > 0.1 * size:
+    if not level:
         return False
-    gap = (letter.along - last.end) / size
     if gap < 0 and letter.along < last.along + 0.4 * (last.end - last.along) and letter.ink != last.ink:
         accented = any(unicodedata.category(each.text[-1]) in ("Mn", "Sk", "Lm") for each in (last, letter))
         return (accented or is_backwards(letter.text)) and letter.end > last.along - 2 * _SPACE * size
     tight = not last.turn and (
         last.along - word[-2].end < 0.03 * size if len(word) > 1 else last.text.isdigit()
     )
-    if letter.gap == TYPED or gap > (_NARROW if letter.gap or tight else _SPACE):
+    if letter.gap or gap > (_NARROW if tight else _SPACE):
         letter.gap = letter.gap or FOUND
         letter.text = " " * (whole and gap < 1) + letter.text
         return whole and gap < 1

@@ -10,6 +10,7 @@ import unicodedata
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from copy import copy
 from dataclasses import dataclass, replace
 from itertools import accumulate, groupby, islice, pairwise
 from operator import attrgetter
@@ -28,10 +29,12 @@ _GAP, _DOUBLE, _SPACE = 0.95, 0.7, 0.35
 _LEVEL, _SHIFTED = 0.25, 0.62
 # A letter that is smaller than this beside another is no power of it. The other may be a drop capital.
 _SMALLEST = 0.45
+# In pixels, the height of a band of the page in which cells are looked for.
+_BAND = 24
 # The most columns of padding across a page.
 _COLUMNS = 200
-# Of so many cells at the end of a column of prose or at its start, so many go on with a sentence.
-_SAMPLE, _FLOWING = 40, 4
+# Of so many cells at the end of a column of prose or at its start, so many run on into the next line.
+_SAMPLE, _FLOWING = 40, 2
 # A fraction with a slanted bar, which is no power.
 _SLANTED = re.compile(r" ?\^\{(\d+)\}(?:[/\u2044]_\{(\d+)\}|\u2044(\d+))")
 
@@ -50,7 +53,7 @@ class Word:
     spaced: bool = False
     """Whether a space was typed before it."""
     parted: bool = False
-    """Whether it begins a word, and is not only another kind of letter in one."""
+    """Whether any space is before it."""
     alone: bool = False
     """Whether it is no part of a line, as a turned word or a large drawing is none."""
     loose: bool = False
@@ -63,27 +66,44 @@ class _Cell:
         self.words, self.main, self.left, self.right = [first], first, first.left, first.right
         self.text, self.down = "", 0.0
         for word in others:
-            self.add(word)
+            self.add(word, len(self.words))
 
-    def add(self, word: Word) -> None:
-        self.words.append(word)
-        self.right = max(self.right, word.right)
+    def add(self, word: Word, at: int) -> None:
+        self.words.insert(at, word)
+        self.left, self.right = min(self.left, word.left), max(self.right, word.right)
         if not word.loose and (self.main.loose or word.size > 1.1 * self.main.size):
             self.main = word
 
-    def distance(self, word: Word) -> float | None:
-        """From its baseline, if the word goes on with it."""
-        main, last = self.main, self.words[-1]
-        small, large = sorted((main.size, word.size))
-        gap, rise = (word.left - self.right) / large, abs(word.base - main.base)
-        if gap > _GAP or word.alone or main.alone:
-            return None
-        if min(rise, abs(word.base - last.base)) <= (2 if word.loose or main.loose else 1) * _LEVEL * small:
-            return rise
-        near = gap < _SPACE and word.left > self.right - 3 * large and word.left > main.left
-        pairs = ((abs(word.base - each.base), *sorted((each.size, word.size))) for each in (main, last))
-        shifted = any(far <= _SHIFTED * large and small > _SMALLEST * large for far, small, large in pairs)
-        return rise if near and shifted else None
+    def is_level(self, word: Word, left: float) -> bool:
+        """Whether that goes on with its line, from that place."""
+        if left - self.right > _GAP * min(self.main.size, 2 * word.size) or word.alone or self.main.alone:
+            return False
+        return any(
+            abs(word.base - each.base)
+            <= (1 + (word.loose or each.loose)) * _LEVEL * min(each.size, word.size)
+            for each in (self.main, self.words[-1])
+        )
+
+    def is_shifted(self, word: Word) -> bool:
+        """Whether that is raised or lowered at its end, or is what its start is raised against."""
+        for each in (self.main, self.words[-1]):
+            small, large = sorted((each.size, word.size))
+            gap = (word.left - self.right) / large
+            # Only what is smaller may step back, as an index under a power does.
+            near = (-3 if word.size < 0.9 * self.main.size else -_SPACE) < gap < _SPACE
+            touching = abs(word.base - each.base) <= _SHIFTED * large or (
+                each.loose and each.ink.shares(word.ink)[1] > 0
+            )
+            touching |= word.loose and each.ink.shares(word.ink)[1] > 0
+            if (
+                near
+                and touching
+                and small > _SMALLEST * large
+                and word.left > self.left
+                and not (word.alone or each.alone)
+            ):
+                return True
+        return False
 
     def spell(self) -> str:
         main, parts = self.main, list[tuple[str, list[Word]]]()
@@ -99,8 +119,10 @@ class _Cell:
         for mark, alike in groupby(parts, lambda part: max(each.mark for each in part[1])):
             for at, (script, words) in enumerate(alike):
                 word = words[0]
-                gap = (word.left - last.right) / main.size
-                apart = word.spaced or word.loose or last.loose or gap > (0.1 if word.parted else 0.2)
+                gap = (word.left - last.right) / min(main.size, max(word.size, last.size))
+                apart = (
+                    word.spaced or word.loose or last.loose or gap > 0.2 or (word.parted and last.text != "_")
+                )
                 spaces = (word.spaced or gap > 0.2 if script else apart or gap < -1) + (gap > _DOUBLE)
                 if not (word.text == HIDDEN and text.endswith(HIDDEN)):
                     inner = script and _Cell(*(replace(each, mark="") for each in words)).spell()
@@ -133,7 +155,7 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
     cells = list(_cells(words, divides))
     for cell in cells:
         cell.text, cell.down = cell.spell(), cell.main.base
-    _unfold(sorted((each for each in cells if each.main.order), key=lambda each: each.main.order), cells)
+    _unfold(cells)
     rows, written = _rows(cells), []
     column = _scale(rows, words)
     for row in rows:
@@ -163,24 +185,37 @@ def _rows(cells: list[_Cell]) -> list[list[_Cell]]:
 
 def _cells(words: list[Word], divides: Callable[[Box], bool]) -> Iterator[_Cell]:
     """A narrow gap ends a cell too, if it has a rule in it, or the next word is in line with another cell."""
-    cells, bands = [], defaultdict[int, list[_Cell]](list)
-    for word in sorted(words, key=attrgetter("left")):
-        reach = min(1.5 * word.size, 200)
-        near = (
-            each
-            for band in range(int(word.base - reach) // 16, int(word.base + reach) // 16 + 1)
-            for each in bands[band]
+
+    def is_ruled(cell: _Cell, word: Word) -> bool:
+        middle = int(word.base - word.size / 3)
+        return word.left > cell.right + 1 and divides(
+            Box(int(cell.right), middle, int(word.left) + 1, middle + 1)
         )
-        fitting = {each: far for each in near if (far := each.distance(word)) is not None}
-        cell, middle = min(fitting, key=fitting.__getitem__, default=None), int(word.base - word.size / 3)
-        if cell and not (
-            word.left > cell.right + 1
-            and divides(Box(int(cell.right), middle, int(word.left) + 1, middle + 1))
-        ):
-            cell.add(word)
+
+    # What was drawn in one go stays together, or a tall formula's parts would join the lines around it.
+    phrases: list[_Cell] = []
+    for word in sorted(words, key=attrgetter("order")):
+        cell = phrases[-1] if phrases and phrases[-1].main.order else None
+        goes_on = cell and cell.is_level(word, word.left) and word.left > cell.right - word.size
+        if cell and (goes_on or cell.is_shifted(word)) and not is_ruled(cell, word):
+            cell.add(word, len(cell.words))
         else:
-            cells.append(cell := _Cell(word))
-            bands[int(word.base) // 16].append(cell)
+            phrases.append(_Cell(word))
+    cells, bands = [], defaultdict[int, list[_Cell]](list)
+    for phrase in sorted(phrases, key=attrgetter("left")):
+        main, band = phrase.main, int(phrase.main.base) // _BAND
+        near = [
+            each for step in (-1, 0, 1) for each in bands[band + step] if not is_ruled(each, phrase.words[0])
+        ]
+        level = [each for each in near if each.is_level(main, phrase.left)]
+        fitting = level or [each for each in near if len(phrase.words) == 1 and each.is_shifted(main)]
+        if cell := min(fitting, key=lambda each: abs(each.main.base - main.base), default=None):
+            for word in phrase.words:
+                later = (at for at, each in enumerate(cell.words) if each.left > word.left)
+                cell.add(word, next(later, len(cell.words)) if phrase.left < cell.right else len(cell.words))
+        else:
+            cells.append(phrase)
+            bands[band].append(phrase)
     short = (_sides(each.left, each.right) for each in cells if len(each.words) < 3)
     lines = {(side, at + slack) for sides in short for side, at in sides for slack in (-1, 0, 1)}
     for cell in cells:
@@ -199,26 +234,44 @@ def _sides(left: float, right: float) -> list[tuple[int, int]]:
     return list(enumerate(map(round, (left, (left + right) / 2, right))))
 
 
-def _unfold(drawn: list[_Cell], cells: list[_Cell]) -> None:
-    """Where prose goes on at the head of another column, that column is moved under the first."""
+def _unfold(cells: list[_Cell]) -> None:
+    """Where prose goes on at the head of another column, that column is moved under the first.
+
+    A form's questions may be drawn before its answers too, and those must stay side by side.
+    """
+    drawn: list[_Cell] = []  # Each line that was drawn in one go.
+    for cell in sorted((each for each in cells if each.main.order), key=attrgetter("main.order")):
+        if drawn and abs(cell.down - drawn[-1].down) < cell.main.size / 2 and cell.left > drawn[-1].left:
+            drawn[-1].right, drawn[-1].text = cell.right, drawn[-1].text + cell.text
+        else:
+            drawn.append(copy(cell))
     for at, (last, head) in enumerate(pairwise(drawn), 1):
-        if head.left <= last.left or head.down > last.down - _FLOWING * head.main.size:
+        if head.left <= last.right or head.down > last.down - 1.5 * head.main.size:
             continue
-        before, after = (
-            [
-                each
-                for each in some
-                if len(each.text) > 15 and each.text[0].isalpha() and not each.text[0].isupper()
-            ]
-            for some in (drawn[max(at - _SAMPLE, 0) : at], drawn[at : at + _SAMPLE])
-        )
-        before = [each for each in before if each.right < head.left]
-        after = [each for each in after if each.left > last.right]
+        before = _prose([each for each in drawn[max(at - _SAMPLE, 0) : at] if each.right < head.left])
+        after = _prose([each for each in drawn[at : at + _SAMPLE] if each.left > last.right])
         if len(before) >= _FLOWING and after:
             top, foot = head.down - head.main.size, last.down + last.main.size / 2
-            gutter = (max(each.right for each in before) + min(each.left for each in after)) / 2
-            for cell in cells:
-                cell.down += (foot - top) * (cell.down > foot or (cell.down > top and cell.left > gutter))
+            first = min(after, key=attrgetter("left"))
+            gutter = (max(each.right for each in before) + first.left) / 2
+            for cell in cells + drawn:
+                moved = cell.down > foot or (cell.down > top and gutter < cell.left < first.right)
+                cell.down += (foot - top) * moved
+
+
+def _prose(cells: list[_Cell]) -> list[_Cell]:
+    """The long lines that run on into the next: that begins in lower case, or both fill their column."""
+    return [
+        line
+        for line, under in pairwise(cells)
+        if line.right - line.left > 10 * line.main.size
+        and 0 < under.down - line.down < 1.8 * line.main.size
+        and line.text[-1] not in "?:"
+        and (
+            (under.text[0].isalpha() and not under.text[0].isupper())
+            or abs(line.right - under.right) < 2 * line.main.size
+        )
+    ]
 
 
 def _scale(rows: list[list[_Cell]], words: list[Word]) -> dict[float, int]:

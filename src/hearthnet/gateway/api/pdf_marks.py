@@ -3,6 +3,7 @@
 A mark says where ink is, and never what it means. Only rules, ground and underlines go without one.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from statistics import median
@@ -17,12 +18,13 @@ EMPTY = "[Empty box]"
 
 # These are in font sizes. How far from a bar the words over and under it may be, or from its ends.
 _REACH = 0.6
-# How far under the baseline most underlines lie, and all. A fraction's bar is further over it than the last.
-_CLOSE_UNDER, _UNDER, _AXIS = 0.18, 0.4, 0.1
+# How far under the baseline an underline lies at most, and how far over it a fraction's bar at least.
+_UNDER, _AXIS = 0.4, 0.1
 # The largest bullet, and the highest frame that singles out words in a line.
 _BULLET, _FRAME = 0.55, 3
 # In pixels: how far apart two areas are that only a rule divides, and the height of a band of the page.
 _ADJACENT, _BAND = 4 * THIN, 32
+_WORDY = re.compile(r"^[^[]*?[A-Za-z]{4}")
 
 
 class _Bands(Generic[T]):
@@ -49,7 +51,7 @@ class Marks:
             self._add(word)
         if ink.blank:
             return
-        bars = [bar for bar in sorted(ink.bars(), key=lambda bar: bar.width) if self._stack(bar)]
+        bars = [bar for bar in sorted(ink.bars, key=lambda bar: bar.width) if self._stack(bar)]
         shapes = [box for box in ink.shapes() if not any(bar.grown(2, 2).holds(box) for bar in bars)]
         wholes = _Bands[Box]()
         for box in sorted([*shapes, *self._areas(page)], key=lambda box: -box.width * box.height):
@@ -68,44 +70,59 @@ class Marks:
 
     def _stack(self, bar: Box) -> bool:
         """Makes one word of a bar and those under and over it, if they fit it as in a fraction or a root."""
-        y, beside, underline, spanned = (bar.top + bar.bottom) / 2, None, False, []
-        for word in self._near(bar.grown(0, _BAND)):
-            height = (word.base - y) / word.size
-            if not bar.left < (word.left + word.right) / 2 < bar.right:
-                underline |= -_CLOSE_UNDER < height < _AXIS
-                beside = (
-                    word if -word.size < bar.shares(word.ink)[0] <= 1 and _AXIS < height < 0.5 else beside
-                )
-            elif word.ink.top + 1 < y < word.base - 1:
-                return False
-            elif not word.alone:
-                spanned.append(word)
-        whole = around(
-            [bar, *(each.ink for each in spanned if bar.shares(each.ink)[1] > -_REACH * each.size)]
+        y, near = (
+            (bar.top + bar.bottom) / 2,
+            [each for each in self._near(bar.grown(0, _BAND)) if not each.alone],
         )
+        spanned = [each for each in near if bar.left < (each.left + each.right) / 2 < bar.right]
+        if any(each.ink.top + 1 < y < each.base - 1 for each in spanned):
+            return False
+        ends = [each for each in near if each not in spanned and bar.shares(each.ink)[0] > -each.size]
+        root = next(
+            (each for each in ends if each.loose and each.left < bar.left and abs(each.ink.top - y) < 3), None
+        )
+        spanned = [each for each in spanned if bar.shares(each.ink)[0] > each.ink.width - each.size / 3]
+        closest = max(spanned, key=lambda each: bar.shares(each.ink)[1], default=None)
+        spanned = [
+            each for each in spanned if closest and abs(each.order - closest.order) <= 4 * len(spanned)
+        ]
+        touching = (each.ink for each in spanned if bar.shares(each.ink)[1] > -_REACH * each.size)
+        whole = around([bar, *touching, *([root.ink] if root else [])])
         spanned = [each for each in spanned if whole.shares(each.ink)[1] > 0]  # A power is further off.
         over = [each for each in spanned if each.ink.top + each.ink.bottom < 2 * y]
         if not (under := [each for each in spanned if each not in over]):
             return False
         upper, lower = (around([each.ink for each in some]) for some in (over or under, under))
-        size, ruled = max(each.size for each in under), underline or self._ink.is_dash(bar)
-        centred = abs(lower.left + lower.right - upper.left - upper.right) < _REACH * size
-        spare, stray = (bar.width - max(lower.width, upper.width)) / size, (whole.width - bar.width) / size
-        if over and stray < _REACH and (beside or (centred and spare < 2 * _REACH and not ruled)):
-            text, base = f"[{one_line(over)} over {one_line(under)}]", y + size / 4
-            line = [
-                each for each in self._near(whole) if whole.top < each.base - each.size / 3 < whole.bottom
-            ]
-            others = (each for each in line if each not in spanned and bar.shares(each.ink)[0] > -each.size)
-            if beside := beside or next(others, None):
-                base = beside.base
-        elif ruled or over or spare > _REACH or lower.top - y > _UNDER * size:
-            return False
+        size, orders = max(each.size for each in under), [each.order for each in spanned]
+        spare = (bar.width - max(lower.width, upper.width)) / size
+        # Otherwise it is a rule, as over a total, a caption or a footnote.
+        sums = not self._ink.is_dash(bar) and not any(_WORDY.search(each.text) for each in spanned)
+        in_one_go = not any(min(orders) < each.order < max(orders) for each in near if each not in spanned)
+        centred = (
+            abs(lower.left + lower.right - upper.left - upper.right) < _REACH * size and spare < 2 * _REACH
+        )
+        on_axis = any(_AXIS < (each.base - y) / each.size < 0.5 for each in ends)
+        if over and not root and (on_axis or (centred and sums and in_one_go)):
+            text, base, loose = f"[{one_line(over)} over {one_line(under)}]", y + size / 4, True
+            line = (
+                each for each in ends if whole.top < each.base - each.size / 3 < whole.bottom + each.size / 3
+            )
+            if word := max(line, key=lambda each: (not each.loose, bar.shares(each.ink)[0]), default=None):
+                loose = whole.bottom > word.base  # Or it is a power.
+                base, size = (word.base, word.size) if loose else (word.base - word.size / 3, 0.7 * word.size)
+        elif root or (
+            sums
+            and ends
+            and abs(bar.width - lower.width) < _REACH * size
+            and _is_over(bar, lower, near, size)
+        ):
+            spanned, whole, loose = under, around([bar, lower]), True
+            text, base = f"[Bar over: {one_line(under)}]", max(under, key=lambda each: each.size).base
         else:
-            text, base = f"[Bar over: {one_line(under)}]", max(each.base for each in under)
+            return False
         for each in spanned:
             each.text = ""
-        self._add(Word(text, whole, bar.left, bar.right, base, beside.size if beside else size, loose=True))
+        self._add(Word(text, whole, bar.left, bar.right, base, size, loose=loose, order=spanned[0].order))
         return True
 
     def _areas(self, page: Box) -> Iterator[Box]:
@@ -143,7 +160,7 @@ class Marks:
         if held and all(each in alike for each in held):
             for each in held:
                 each.mark = FRAMED
-        elif not any(_is_underline(box, each) for each in near):
+        elif not _is_underline(box, near):
             self._add(self._drawing(box, [each for each in near if not each.loose], bool(held)))
             return not held
         return False
@@ -185,7 +202,26 @@ def _mark_overlaps(words: list[Word]) -> None:
         above.append(word)
 
 
-def _is_underline(box: Box, word: Word) -> bool:
-    under = box.top - word.base >= -2 and box.bottom - word.base <= _UNDER * word.size + 2
-    reach = word.size / 3 * (box.top >= word.base)  # Between words, one on the baseline is an underscore.
-    return under and box.shares(word.ink)[0] > 2 - reach and not word.loose
+def _is_over(bar: Box, ink: Box, near: list[Word], size: float) -> bool:
+    """Whether a bar belongs to the ink under it, and not to a line above."""
+    above = (each for each in near if bar.shares(each.ink)[0] > -size and each.base < bar.bottom + 2)
+    apart = all(bar.top + 1 - each.base > _UNDER / 2 * each.size for each in above)
+    return apart and bar.shares(ink)[0] > 0 and -2 < ink.top - bar.bottom < _UNDER * size
+
+
+def _is_underline(box: Box, near: list[Word]) -> bool:
+    for word in near:
+        under, shared = box.bottom - word.base - 2, box.shares(word.ink)[0]
+        if box.top < word.base - 2 or word.loose:
+            continue
+        if (
+            len(word.text) > 1
+            and shared >= word.ink.width - 2
+            and box.height <= THIN
+            and under < 2 * _UNDER * word.size
+        ):
+            return True  # It may be the line over a total.
+        reach = word.size / 3 * (box.top >= word.base)  # Between words, one on the baseline is an underscore.
+        if under <= _UNDER * word.size and shared > 2 - reach:
+            return not any(_is_over(box, each.ink, near, each.size) for each in near)
+    return False

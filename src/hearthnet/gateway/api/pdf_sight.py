@@ -12,7 +12,7 @@ from ctypes import addressof, c_double, c_ubyte
 from dataclasses import dataclass, field
 from functools import cache, lru_cache, partial
 from itertools import groupby, pairwise, product
-from operator import attrgetter, sub
+from operator import attrgetter, itemgetter, sub
 
 import pypdfium2
 from pypdfium2 import raw
@@ -117,7 +117,8 @@ class Sight:
         for at in range(raw.FPDFText_CountChars(page)):
             code, named = raw.FPDFText_GetUnicode(page, at), not raw.FPDFText_HasUnicodeMapError(page, at)
             if named and code in _BLANKS:
-                gap = max(gap, FOUND if raw.FPDFText_IsGenerated(page, at) else TYPED)
+                # The line ends that PDFium finds may stand between any two letters.
+                gap = max(gap, FOUND * (code == 32) if raw.FPDFText_IsGenerated(page, at) else TYPED)
             elif part := raw.FPDFText_GetTextObject(page, at):
                 if not (text := found.get(key := addressof(part.contents))):
                     text = found[key] = self._text(page, at, part)
@@ -209,15 +210,27 @@ class Sight:
         """Whether a turned line is in pieces, as in a table."""
         for run in runs:
             word = self._word(run, "")
-            top, bottom = int(word.base - 0.6 * word.size), int(word.base - _BAND[0] * word.size) + 2
-            near = self.ink.is_near(Box(int(word.left), top, int(word.right) + 3, bottom))
-            if run[0].hidden or self.ink.blank or not (near or word.alone):
+            top, bottom = int(word.base - 1.05 * word.size), int(word.base - _BAND[0] * word.size) + 2
+            place = Box(int(word.left), top, int(word.right) + 3, bottom)
+            if run[0].hidden or self.ink.blank or not (word.alone or self.ink.is_near(place)):
                 yield word
                 continue
             # A word or a number is marked whole, and so is a turned line.
             parts = [list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))]
-            for crossed, alike in groupby(parts, lambda part: any(map(self._is_crossed, part))):
-                yield self._word([each for part in alike for each in part], CROSSED * crossed)
+            near = word.alone or self.ink.is_near(place._replace(top=int(word.base - 0.6 * word.size)))
+            crossed = [
+                hit for part in parts for hit in [near and any(map(self._is_crossed, part))] * len(part)
+            ]
+            # A bar may be over only some of its letters.
+            bars = [
+                bar.grown(0, place.height) for bar in self.ink.bars if top < bar.bottom <= word.ink.top + 1
+            ]
+            roofed = [
+                not (hit or word.alone) and any(bar.holds(each.ink) for bar in bars)
+                for each, hit in zip(run, crossed, strict=True)
+            ]
+            for (hit, _), some in groupby(zip(crossed, roofed, run, strict=True), itemgetter(0, 1)):
+                yield self._word([each for _, _, each in some], CROSSED * hit)
 
     def _is_crossed(self, letter: Letter) -> bool:
         cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))
@@ -239,6 +252,11 @@ class Sight:
             return Word(text, ink, ink.left, ink.right, base, first.size, mark, alone=bool(first.turn))
         left, right = min([each.along for each in letters]), max([each.end for each in letters])
         left, right = max(left, 0), min(right, self._width)
+        tall = ink.height > 1.4 * first.size or ink.top + ink.bottom > 2 * first.base + first.size / 2
+        if text in ("√", "∑", "∏", "∫") or (tall and len(text) < 3 and not text.isalnum()):
+            # A formula's tall signs hang from their baselines.
+            base = (ink.top + ink.bottom) / 2 + first.size / 4
+            return Word(text, ink, left, right, base, first.size, mark, loose=True)
         return Word(text, ink, left, right, first.base, first.size, mark, first.gap == TYPED, bool(first.gap))
 
     def _within(self, box: Box) -> Box:

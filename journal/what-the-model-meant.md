@@ -89,11 +89,13 @@ The last is now added wherever the mask couldn't prevent a copy.
 
 ## What a tester broke
 
-A tester, a model, found three faults in the first version, within twenty minutes. Each has a test in `tests/models/test_call_forms.py`.
+A tester, a model, found five faults in the first version, within half an hour. Each now has a test.
 
 - A call that doesn't begin with its name is unmasked, and the reader ignored unknown fields. So `"parameters"` became no arguments. Any unknown field now fails the call.
 - A quoted call with its name last, after 100 characters of arguments, was not seen as a quote.
 - Mending took the tool `pump-01` for a number, in an own form. Now only arguments are mended.
+- On Granite, with `</think>` in the request, the budget's own closing was taken for a quote, and forced again after every word. A new line is now forced after it, and nothing while a closing of the model's is undecided.
+- "10PM" was still forced into 10:00, since only a time with a colon could have a word.
 
 ## The seeded test
 

@@ -73,6 +73,11 @@ class Quotes:
         self._closings: int | None = None
         """How many have come since a thought began."""
 
+    @property
+    def in_doubt(self) -> bool:
+        """Whether the text ends in a tag that the next characters will show to be a mark or a quote."""
+        return bool(self._undecided)
+
     def feed(self, text: str, last: bool) -> str:
         """The text that is now certain."""
         if not self._undecided and self._endings.isdisjoint(text):

@@ -89,7 +89,7 @@ class Renderer:
         self._own_marks = _OwnMarks(marks) if marks != COMMON_MARKS and request.may_think else None
         # An own opening that begins as the common one is quoted or meant with it.
         openings = [OPEN, *[own_opening] * (own_opening[: len(OPEN)] not in ("", OPEN))]
-        self._quotes = Quotes(
+        self.quotes = Quotes(
             request,
             mark_tokens(model) if model else (),
             marks if request.may_think else (),
@@ -119,11 +119,11 @@ class Renderer:
 
     def veiled(self, tokens: Iterable[Token], last: bool = False) -> str:
         """The first step of rendering: all that the model wrote, with its quoted marks veiled."""
-        pieces, tags, decode = [token.text for token in tokens], self._quotes.tags, self._decode
+        pieces, tags, decode = [token.text for token in tokens], self.quotes.tags, self._decode
         if tags.isdisjoint(pieces):
-            return self._quotes.feed(decode(b"".join(pieces), last), last)
+            return self.quotes.feed(decode(b"".join(pieces), last), last)
         text = "".join(decode(each) + WHOLE * (each in tags) for each in pieces)
-        return self._quotes.feed(text + decode(b"", last), last)
+        return self.quotes.feed(text + decode(b"", last), last)
 
     def _decode(self, data: bytes, last: bool = False) -> str:
         text = self._decoder.decode(data, last)

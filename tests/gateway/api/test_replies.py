@@ -350,9 +350,13 @@ def test_an_answer_is_whole_if_only_a_call_that_was_not_wanted_is_cut_off(front,
     assert (choice["finish_reason"], len(choice["message"]["tool_calls"])) == (reason, 1)
 
 
-@pytest.mark.parametrize(
-    "fields", [{}, {"tools": TOOLS, "tool_choice": "none"}, {"tools": [{"name": "other"}]}]
-)
+def test_a_call_of_another_tool_than_those_offered_is_no_answer(front):
+    front.play(CALL, complete())
+    reply = front.chat(tools=[{"name": "other"}])
+    assert (reply.status, json.load(reply)["error"]["code"]) == (503, "invalid_answer")
+
+
+@pytest.mark.parametrize("fields", [{}, {"tools": TOOLS, "tool_choice": "none"}])
 def test_a_call_of_a_tool_that_was_not_offered_stays_text(front, fields):
     front.play(CALL, complete())
     choice = json.load(front.chat(**fields))["choices"][0]

@@ -52,8 +52,8 @@ def test_only_an_open_thought_is_closed_even_if_its_tag_has_several_tokens(weigh
     assert written.decode() == forced
 
 
-def forced_after(vocabulary, model, ids):
-    budget = ThoughtBudget(vocabulary, Renderer(ask(), model), 2)
+def forced_after(vocabulary, model, ids, text="Hi"):
+    budget = ThoughtBudget(vocabulary, Renderer(ask(text, thinking=True), model), 2)
     logits, written = np.zeros(len(vocabulary.pieces), np.float32), b""
     for id in ids:
         budget.advance(Token(id, vocabulary.pieces[id]))
@@ -78,6 +78,13 @@ def test_a_thought_is_closed_as_its_template_closes_one(tmp_path, spelt, thought
     vocabulary = Vocabulary(path)
     ids = [*vocabulary.encode("<think>"), *vocabulary.tokenize(thought.encode())]
     assert forced_after(vocabulary, model, ids) == forced
+
+
+def test_a_closing_that_the_request_quotes_is_forced_so_that_it_is_no_quote(model, weights):
+    vocabulary = Vocabulary(weights)
+    ids = vocabulary.encode("<think>It has </think> in it")
+    assert forced_after(vocabulary, model, ids, "Why </think>?") == b"</think>\n"
+    assert forced_after(vocabulary, model, vocabulary.encode("<think>So.</think><"), "Why </think>?") == b""
 
 
 def test_a_spent_budget_that_leaves_no_answer_fails():

@@ -103,11 +103,11 @@ def test_a_time_needs_its_zone(smol, kind, day, strict):  # noqa: F811
         assert smol.completes(request, call) is fits
 
 
-@pytest.mark.parametrize("written", ["10:30 PM", "10:30pm", "14:30:00 PST"])
+@pytest.mark.parametrize("written", ["10:30 PM", "10:30pm", "10PM", "14:30:00.5EST", "14:30:00 PST"])
 @pytest.mark.parametrize(("kind", "day"), [("time", ""), ("date-time", "2024-05-01T")])
 def test_a_time_with_words_is_not_forced_into_its_layout(smol, kind, day, written):  # noqa: F811
     request = ask(schema=json.dumps({"type": "string", "format": kind}))
-    words = re.match("[0-9:]+ ?.", written)[0]
+    words = re.match("[0-9:.]+ ?.", written)[0]
     grammar = smol.after(request, smol.vocabulary.encode(f'"{day}{words}'))
     assert set(np.flatnonzero(masked(smol.logits, grammar.mask()) == 0)) == set(smol.vocabulary.end_tokens)
 

@@ -14,8 +14,10 @@ class ThoughtBudget:
         self._left, self._renderer = tokens, renderer
         closing, template = vocabulary.marks.closing, vocabulary.template.replace("\\n", "\n")
         # A model whose template gives the mark a line of its own doesn't heed one in mid-sentence.
-        self._line = vocabulary.spell(b"\n") if f"\n{closing}" in template else []
-        self._tag = [*self._line, *vocabulary.encode(closing)]
+        line = vocabulary.spell(b"\n")
+        self._line = line if f"\n{closing}" in template else []
+        self._tag = [*self._line, *vocabulary.encode(closing), *line]
+        """Its last token is forced only where the mark could still be taken for a quote."""
         self._written = 0
         """How many of the tag's tokens the answer ends in."""
         self._thoughts = Thoughts()
@@ -24,7 +26,9 @@ class ThoughtBudget:
         """The tag waits for the end of a character, and for a grammar to allow it."""
         if self._left > 0 or not self._thoughts.open or self._renderer.in_character:
             return logits
-        # After a whole tag, the next token shows whether that was only a quote.
+        # The model's own closing may be the real one, and a second would then land in the answer.
+        if self._renderer.quotes.in_doubt and self._written < len(self._tag) - 1:
+            return logits
         return only(logits, self._tag[self._written : self._written + 1])
 
     def advance(self, token: Token) -> None:

@@ -41,7 +41,7 @@ _COMMON = (
     'grouped: "," word TEXT',
     'close: ","? GAP? "}" | grouped',
     # A layout has no place for a time's words, such as PM.
-    r"WORDED: /[0-9]+(:[0-9]+){1,2}( [A-Za-z]|[AaPp])/",
+    r"WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])/",
     rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
     rf'worded_date_time[capture="{ASTRAY}", lazy]: /"[0-9]+-[0-9]+-[0-9]+T/ WORDED',
     'comma: GAP? "," GAP?',

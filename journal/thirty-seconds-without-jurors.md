@@ -7,13 +7,14 @@ together or in turn. In 20 an idle gateway would have served after 30 s, and in 
 **The budget.** A head that shows no call is good for 20 s. One that shows calls which would leave too few jurors is good for 13 s, and refuses by itself once they are 7 s old. Calls are dated from the block before theirs.
 So service ends about 20 s after the last block without them, whatever follows. **Every block from 10 s after the loss must have the calls,** and each must count.
 
-**Design.** Three things kept calls out of such blocks, or from counting.
+**Design.** These kept calls out of such blocks, or from counting.
 
 | Gap | Now |
 |---|---|
 | A door that restarted waited 12 s for its hosts, and for a lease | It needs no lease while its head is recent, and waits 3.4 s, a host's longest pause between dials. When most seats restart and a host is missing, they wait 4 s for its testimony, so the calls come first |
 | With few relays, one that restarts resumes at once | For a host with one door or two, a door doesn't wait at all. A host with more has others that have kept running, or the seats wait as above |
 | One door's call counted for nothing | Half of a host's doors are believed. Any other call counts towards a refusal in its fifth block, though the host keeps its ten to answer |
+| Where one person runs most relays, a host's only door can be down while the ledger runs. No one called it, and it counted for 20 minutes | Any relay may call a host that has under five doors, and does once it has no link to any of them. Such a host can't answer, since it sends transactions only through its doors |
 | Each door asked a frozen host for a sign of life every 5 s, at a moment of its own | A host's doors take turns by the clock, so one asks each second, however many there are |
 
 | Option | Why not |
@@ -36,3 +37,6 @@ In 200 cases from new seeds, the worst was 27.0 s. A relay had then stopped for 
 
 **Cost.** Colluders who call most jurors can now have queries refused for a block, if they also lead the next four and keep the answers out. With 15% of the seats, an epoch of 300 blocks has such a run about one
 time in eight (computed). A sixth block would make that one in fifty, but an idle gateway could then hear of a real loss after 30 s. Hosts with five doors get as many pings as before.
+
+**What is left.** A host with five doors that are all down is found only in turn, or when its presence runs out. With a third of the relays down, that is one host in 243. And with one working door of three or more,
+a loss counts only after five blocks, which a short halt can put off.

@@ -7,6 +7,7 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.refusals import refusal
+from hearthnet.ledger.state.transactions import Application
 
 PROMISED_SECONDS = 30
 
@@ -58,3 +59,30 @@ def drawn(seed):
 @pytest.mark.parametrize("seed", range(16))
 def test_lost_jurors_are_refused_within_30_s_whatever_their_doors_and_however_relays_restart(seed):
     assert last_served(*drawn(seed)) <= PROMISED_SECONDS
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("with_hosts", [False, True])
+def test_jurors_whose_only_door_is_down_are_lost_too_until_it_is_back(fault, with_hosts):
+    """One person runs three of four relays and two of five hosts, whose door is the fourth."""
+    network = Network(1, relays=4, hosts=5)
+    relays, hosts, keys = list(network.applications)[:4], list(network.applications)[4:], network.keys
+    for relay in relays:
+        owner, address = keys[relays[3 * (relay == relays[3])]], network.applications[relay].address
+        network.applications[relay] = Application.for_relay(keys[relay], owner, address)
+    for host in hosts[:2]:
+        stated = network.applications[host]
+        network.applications[host] = Application.for_host(
+            keys[host], keys[relays[0]], stated.model, stated.speed
+        )
+    network.leave_out(())
+    for node in network.machines:
+        network.restart(node)
+    network.world.run(30)
+    roster = network.gateway.ledger.roster
+    assert all([door.id for door in roster.doors(roster.nodes[host])] == relays[3:] for host in hosts[:2])
+    lost = [relays[3], *hosts[: 2 * with_hosts]]
+    assert last_served(network, lost, fault, ()) <= PROMISED_SECONDS and network.gateway.ledger.leased()
+    for node in lost:
+        network.restart(node)
+    assert network.world.run_until(lambda: serves(network.gateway), 20)

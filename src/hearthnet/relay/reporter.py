@@ -1,4 +1,7 @@
-"""A door's watch over its hosts: it calls those that it has lost, and tells the rest if they are called."""
+"""A door's watch over its hosts: it calls those that it has lost, and tells the rest if they are called.
+
+A host with few doors is watched by all other relays too, which call it if they have lost all of those.
+"""
 
 from collections.abc import Mapping, Sequence
 
@@ -8,7 +11,7 @@ from hearthnet.ledger.consensus.pulse import MAX_SKEW_MS
 from hearthnet.ledger.consensus.witnesses import WAIT_FOR_ALL_SECONDS
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Called, Change, Listed, Rehoused
-from hearthnet.ledger.state.calls import CREDIBLE_DOORS
+from hearthnet.ledger.state.calls import CREDIBLE_DOORS, may_call
 from hearthnet.ledger.state.transactions import MAX_CALLED, Call, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import LONGEST_REDIAL_SECONDS
@@ -37,7 +40,9 @@ class Reporter:
         self._key = key
         self._links = links
         self._hosts: dict[int, float] = {}
-        """The hosts whose door this is, and from when each is missed unless it has a link."""
+        """The hosts that it watches, and from when each is missed unless it has a link."""
+        self._others: set[int] = set()
+        """Those of them whose door this is not."""
         self._called: set[int] = set()
         """Those that have been called since the last block."""
         self._started = runtime.now()
@@ -45,10 +50,17 @@ class Reporter:
         ledger.watch(self._on_advance)
         runtime.call_later(RETURN_SECONDS % LOOK_SECONDS, self._look)
 
-    def _own_host(self, number: int) -> Node | None:
+    def _watched(self, number: int) -> Node | None:
         roster = self._ledger.roster
         host, ours = roster.numbered.get(number), roster.nodes.get(self._key.id)
-        return host if host and ours and ours.number in host.doors else None
+        return host if host and ours and may_call(roster, ours, host) else None
+
+    def _ways_to(self, host: Node, turn: int | None = None) -> list[Link]:
+        """Its link to the host, or else those to the host's doors. With a `turn`, only by that door."""
+        doors = [door.id for door in self._ledger.roster.doors(host)]
+        chosen = doors if turn is None else [doors[turn % len(doors)]]
+        peers = [host.id] * (self._key.id in chosen) if self._key.id in doors else chosen
+        return [links[-1] for links in map(self._links.get, peers) if links]
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         self._called.clear()
@@ -57,8 +69,11 @@ class Reporter:
             match change:
                 case Listed(Node(number=number)) | Rehoused(number) | Called(number):
                     numbers.append(number)
-        for host in filter(None, map(self._own_host, numbers)):
-            self._hosts.setdefault(host.number, self._due(host, is_new=changes is not None))
+        for host in filter(None, map(self._watched, numbers)):
+            is_door = self._ledger.roster.nodes[self._key.id].number in host.doors
+            if host.number not in self._hosts or (is_door and host.number in self._others):
+                self._hosts[host.number] = self._due(host, is_new=changes is not None)
+            (self._others.discard if is_door else self._others.add)(host.number)
             self._tell(host)
         if changes is None:
             self._runtime.call_later(0, self._call_missed)
@@ -73,14 +88,15 @@ class Reporter:
         self._runtime.call_later(LOOK_SECONDS, self._look)
         now, turn = self._runtime.now(), int(self._runtime.wall() / LOOK_SECONDS)
         for number in list(self._hosts):
-            if (host := self._own_host(number)) is None:
+            if (host := self._watched(number)) is None:
                 del self._hosts[number]
-            elif links := self._links.get(host.id):
+                self._others.discard(number)
+            elif self._ways_to(host):
                 self._hosts[number] = now + REDIAL_SECONDS
                 self._tell(host)
                 # A host that is paused or cut off closes no link, so its doors take turns to ask after it.
-                if host.doors[turn % len(host.doors)] == self._ledger.roster.nodes[self._key.id].number:
-                    links[-1].expect()
+                for link in self._ways_to(host, turn):
+                    link.expect()
             elif not host.sealing_key:
                 self._hosts[number] = now + ARRIVAL_SECONDS
         self._call_missed()
@@ -88,8 +104,8 @@ class Reporter:
     def _call_missed(self) -> None:
         """A door that has restarted has no lease yet. After a longer halt, the ledger calls hosts itself."""
         ledger, now = self._ledger, self._runtime.now()
-        due = (self._own_host(number) for number, missed_from in self._hosts.items() if missed_from <= now)
-        missed = (host for host in due if host and host.sealing_key and not self._links.get(host.id))
+        due = (self._watched(number) for number, missed_from in self._hosts.items() if missed_from <= now)
+        missed = (host for host in due if host and host.sealing_key and not self._ways_to(host))
         lost = [host.number for host in missed if host.number not in self._called]
         age = self._runtime.wall() - (ledger.time + MAX_SKEW_MS) / 1000
         if lost and (ledger.leased() or age < ledger.roster.parameters.lease_seconds):

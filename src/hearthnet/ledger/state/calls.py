@@ -8,6 +8,7 @@ whom it withdraws, and voters who hold the answer refuse it. Invariants:
   until half of the host's doors have opened one since. So a majority can always call it.
 - Those who are barred may be its only honest doors. So while they are as many as can be, they may call a host
   that has not been heard for a minute. A minority of its doors can have a host answer no more often.
+- Any relay counts as a door here for a host that has fewer than usual.
 - A door counts once in a call that is still open.
 - A dead host may have only dead and lying doors. So for each member that stays silent, the ledger calls a
   few others in turn, and after an outage it has called them all.
@@ -18,8 +19,8 @@ from collections.abc import Iterable, Iterator, Set
 
 from msgspec.structs import replace
 
-from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Called
+from hearthnet.ledger.records import Node, Role
+from hearthnet.ledger.roster import Called, Roster
 from hearthnet.ledger.state import membership
 from hearthnet.ledger.state.draft import Draft, OpenCall
 from hearthnet.ledger.state.transactions import Call
@@ -52,11 +53,21 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
         most = len(host.doors) // 2
         again = len(callers) >= most and body.time >= account.stamp + RECALL_MS
         # An answer that is older than this door's call may end the open one, so joining that is free.
-        if door.number in host.doors and (pending or again or door.number not in callers) and not needless:
+        if (
+            may_call(draft.roster, door, host)
+            and (pending or again or door.number not in callers)
+            and not needless
+        ):
             if not pending:
                 spent = (door.number, *(each for each in callers if each != door.number))[:most]
                 draft.amend(host.id, called_in=draft.epoch, callers=spent)
             open_call(draft, host, doors=(door.number,))
+
+
+def may_call(roster: Roster, relay: Node, host: Node) -> bool:
+    """Where few people run relays, all of a host's doors may be down while the ledger runs."""
+    stands_in = relay.role is Role.RELAY and 0 < len(host.doors) < roster.parameters.doors
+    return stands_in or relay.number in host.doors
 
 
 def overdue(draft: Draft) -> list[Node]:

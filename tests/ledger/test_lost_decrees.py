@@ -5,6 +5,7 @@ import pytest
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.messages import BRANCH
 from hearthnet.ledger.state.transactions import Decree, Restrict, Retract, Revoke, encode_transaction
+from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
@@ -122,3 +123,20 @@ def test_a_recovery_waits_for_more_hosts_than_may_collude_however_few_witnesses_
     assert all("--forfeit 2" in node.ledger.obstacle() for node in rig.relays)
     show(rig, drafted(rig, [], forfeits=2, witnesses=witnesses))
     assert all(leased(rig.run(30).relays))
+
+
+@pytest.mark.parametrize("events", [[ban], [lambda rig: hand_over(rig, rig.relays[0], 0), ban]])
+def test_a_running_host_whose_blocks_are_given_up_says_so_and_lists_no_forfeited_verdict(events):
+    old = (rig := unrefereed()).disks()
+    for event in events:
+        event(rig)
+    rig.run(15).stop(rig.relays).run(30)
+    for node, contents in old.items():
+        restart(node, contents)
+    show(rig, drafted(rig.run(10), [], forfeits=len(events)))
+    assert all(leased(rig.run(90).relays))
+    pages = []
+    for node in rig.hosts:
+        node.ledger.verdicts(0, pages.append)
+    rig.run(15)
+    assert all(node.ledger.forked_at() for node in rig.hosts) and pages == [None] * len(rig.hosts)

@@ -22,8 +22,8 @@ from hearthnet.ledger.follow.blocks import Certificate, Head, Recovery
 from hearthnet.ledger.follow.committee import (
     Committee,
     check_proof,
-    founders_digest,
     recovery_statement,
+    signatures_lacking,
     signed_by,
 )
 from hearthnet.ledger.follow.leap import Leap
@@ -61,22 +61,19 @@ def is_founders_recovery(chain: Chain, block: Branch) -> bool:
     """
     if not (recovery := block.recovery):
         return False
-    halted = chain.committee.succeeded_by((), founders_digest(recovery.founders))
-    halted.digest, today = recovery.committee, chain.roster.founders
+    halted, today = chain.committee.halted_in(recovery), chain.roster.founders
     settled = chain.archive.recovered and chain.archive.recovered.recovery
     statement = recovery_statement(halted.genesis, recovery)
     # Guard: test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers
-    if settled and _has_majority(Founders(halted.genesis, settled.founders), statement, recovery):
+    if settled and not signatures_lacking(
+        halted.genesis, recovery, Founders(halted.genesis, settled.founders)
+    ):
         return commits(halted, block)
     ours = chain.archive.committee(min(recovery.after, chain.head.height), chain.founding)
     # Guard: test_half_of_the_founders_cannot_stop_a_ledger_by_inventing_a_time_when_they_were_more
     # Without it: needed = len(today.active) / 2
     needed = len(today.active) / 2 if ours.founders == halted.founders else today.threshold
     return len(signed_by(today, statement, recovery.signatures)) >= needed and commits(halted, block)
-
-
-def _has_majority(founders: Founders, statement: bytes, recovery: Recovery) -> bool:
-    return len(signed_by(founders, statement, recovery.signatures)) >= founders.threshold
 
 
 def goes_by_dates(chain: Chain) -> bool:

@@ -78,6 +78,12 @@ class Committee:
         caretakers.recovery, caretakers._regular = recovery, self._regular
         return caretakers
 
+    def halted_in(self, recovery: Recovery) -> "Committee":
+        """Enough of the committee that a recovery names to check its caretakers' votes."""
+        halted = self.succeeded_by((), founders_digest(recovery.founders))
+        halted.digest = recovery.committee
+        return halted
+
     def of(self, epoch: Epoch, founders: Amendments) -> "Committee":
         return self.succeeded_by([seat.voting_key for seat in seating(epoch)], founders_digest(founders))
 
@@ -132,10 +138,10 @@ def recovery_statement(genesis: Genesis, recovery: Recovery) -> bytes:
     return digest(b"caretakers", genesis.network(), recovery.terms())
 
 
-def signatures_lacking(genesis: Genesis, recovery: Recovery) -> int:
-    """How many more founders must sign."""
+def signatures_lacking(genesis: Genesis, recovery: Recovery, among: Founders | None = None) -> int:
+    """How many more must sign, of the founders that it names or `among` these."""
     statement = recovery_statement(genesis, recovery)
-    return _lacking(Founders(genesis, recovery.founders), statement, recovery.signatures)
+    return _lacking(among or Founders(genesis, recovery.founders), statement, recovery.signatures)
 
 
 def _lacking(founders: Founders, statement: bytes, signatures: Signatures) -> int:

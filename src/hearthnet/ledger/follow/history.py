@@ -86,6 +86,10 @@ class History:
         """List the roster's verdicts from now on, with or without a lease."""
         self._prove(self._roster.verdict_count)
 
+    def list_only(self, count: int) -> None:
+        """A recovery has given up the verdicts after so many."""
+        self._prove(min(count, self._proven))
+
     def _prove(self, count: int) -> None:
         if count != self._proven:
             self._proven = count

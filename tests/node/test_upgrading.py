@@ -1,10 +1,13 @@
 """A node says that it is ready for a release only while it could really switch to it."""
 
+import argparse
 import asyncio
-from unittest.mock import Mock
+import sys
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from hearthnet.cli import upgrade
 from hearthnet.ledger import readiness
 from hearthnet.ledger.state.switch import PREPARED_GAP_MS
 from hearthnet.ledger.state.transactions import RetireModel, UpgradeTo
@@ -95,3 +98,20 @@ def test_a_second_vote_for_a_release_waits_for_a_new_trial(tmp_path, monkeypatch
         assert host.counts
 
     asyncio.run(scene())
+
+
+def test_the_command_covers_a_host_beside_a_hidden_gateway_and_names_what_it_leaves_out(
+    tmp_path, monkeypatch, capsys
+):
+    monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path))
+    monkeypatch.setattr(programs, "rehearse", AsyncMock(return_value=LATER))
+    monkeypatch.setattr(Folder, "hidden_by", property(lambda it: it.config.role == "host"))
+    folders = [Folder(tmp_path / role) for role in ("host", "gateway", "relay")]
+    for folder in folders:
+        folder.path.mkdir()
+        folder.config_path.write_text(f'role = "{folder.path.name}"')
+    for folder in folders[:2]:
+        folder.genesis_path.touch()
+    upgrade.run(argparse.Namespace(program=sys.executable, dir=None))
+    assert [LATER in programs.named(folder) for folder in folders] == [True, True, False]
+    assert f"{folders[2].path} is left out" in capsys.readouterr().out

@@ -11,6 +11,7 @@ from hearthnet.cli import options
 from hearthnet.node import programs, system
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder
 from hearthnet.releases import is_later
 
@@ -25,7 +26,12 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if not shutil.which(program := os.path.abspath(args.program)):
         raise SetupError(f"{program} is no program; give the path of the new release's `hearthnet` command")
-    for folder in (folders := options.joined(args.dir)):
+    found = options.folders(args.dir)
+    folders = [folder for folder in found if exists(folder.genesis_path)] or found
+    for folder in found:
+        if folder not in folders:
+            print(f"{folder.path} is left out, since it has joined no network. Run this again once it has.")
+            continue
         if system.is_anothers(folder.path):
             raise SetupError(f"{folder.path} is another user's; run this as the user who runs that node")
         release = system.run(programs.rehearse(folder, program))

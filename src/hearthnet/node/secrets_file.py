@@ -5,6 +5,8 @@ says which one counts. So an old link that stays in a command does no harm, and 
 """
 
 import logging
+import threading
+import time
 from contextlib import suppress
 
 from hearthnet.crypto.signing import ID_BYTES, SigningKey
@@ -17,6 +19,7 @@ log = logging.getLogger(__name__)
 
 # A recovery may give up a vote, and so bring back an earlier secret.
 MAX_SECRETS = 8
+RETRY_SECONDS = 2.0
 
 
 def own_nodes(folder: Folder) -> list[Folder]:
@@ -42,11 +45,22 @@ def save_secret(folder: Folder, seed: bytes) -> None:
 
 
 def attach_secrets(folder: Folder, keyring: Keyring) -> None:
+    """A new secret is saved in a thread, since the disk may be slow or full. The node goes on meanwhile."""
+    writing = threading.Lock()
+
+    def insist(seed: bytes) -> None:
+        with writing:
+            try:
+                save_secret(folder, seed)
+            except SetupError as error:
+                log.warning("Until it can save the new secret, this node can share no link: %s", error)
+            while seed not in _seeds(folder):
+                time.sleep(RETRY_SECONDS)
+                with suppress(SetupError):
+                    save_secret(folder, seed)
+
     def save(secret: SigningKey) -> None:
-        try:
-            save_secret(folder, secret.seed)
-        except SetupError as error:  # A member goes on without the file, and is told again at its next start.
-            log.warning("Until this node is restarted, it can share no link: %s", error)
+        threading.Thread(target=insist, args=(secret.seed,), daemon=True).start()
 
     keyring.keep_in(lambda: usable_secrets(folder), save)
 

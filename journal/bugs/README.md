@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A juror whose five doors are all down is still counted](a-juror-behind-five-dead-doors.md)
 - [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
@@ -103,6 +104,9 @@ for another bug.
 
 ## Fixed
 
+- [Nodes on a given-up branch named false causes](nodes_on_a_given_up_branch_name_false_causes.md)
+- [A disk that was full at a vote shut a member's gateway out](full_disk_at_a_vote_shuts_a_member_out.md)
+- [`hearthnet upgrade` skipped a host beside a hidden gateway](upgrade_skips_a_host_beside_a_hidden_gateway.md)
 - [A gateway that was offline gave up entries that worked](offline_gateway_gives_up_entries_that_work.md)
 - [An entry's operator's second relay was never used](entrys_second_relay_is_never_used.md)
 - [Hosts that returned from a holiday were barred](hosts_back_from_a_holiday_are_barred.md)

@@ -113,8 +113,8 @@ def _trust_page(original: Callable[..., None], log: history.History, page: Verdi
         original(log, page)
 
 
-def _forget_votes(original: Callable[..., bool], chain: Chain, recovery: Recovery) -> bool:
-    if taken := original(chain, recovery):
+def _forget_votes(original: Callable[..., bool], chain: Chain, *args: object) -> bool:
+    if taken := original(chain, *args):
         chain._store.write(disk.JOURNAL.erasure(chain._store, chain.head.height + 2))
     return taken
 

@@ -7,6 +7,7 @@ import random
 import socket
 import threading
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.client import HTTPResponse
 
@@ -16,6 +17,7 @@ from aiohttp import web
 from hearthnet.gateway.api import bodies, room
 from hearthnet.gateway.api.room import Refused, Room
 from hearthnet.lab.devnet import wait_for
+from hearthnet.models.embedding import NAME, Embeddings
 from hearthnet.node import connections
 from tests.gateway.api.front import HELLO, MODEL, ScriptedGateway, complete
 
@@ -110,6 +112,46 @@ def test_answers_that_outgrow_the_room_cost_the_heaviest_program_its_newest_requ
     assert ending(links[0]) == ending(links[2]) == (200, None)
 
 
+def test_one_programs_long_answers_shut_out_no_others_large_body(front, connect):
+    front.play(threading.Event())
+    send(connect(), body_of(5), Authorization="heavy")
+    assert front.gateway.asked.wait(30)
+    front.soon(lambda: front.gateway.queries[0].options.keeps(room.ADMIT_BYTES + MB))
+    front.play("Hello.", complete())
+    assert ending(send(connect(), body_of(40_000), Hearthnet_Deadline=10)) == (200, None)
+
+
+def test_batches_of_embeddings_wait_for_their_vectors_room_and_none_is_refused(front, monkeypatch):
+    under_way, most = set(), []
+
+    async def embed(own, texts, form, truncate):
+        under_way.add(texts[0])
+        most.append(len(under_way))
+        await asyncio.sleep(0.05)
+        under_way.remove(texts[0])
+        return [], 0
+
+    def index(batch):
+        return front.send("/v1/embeddings", {"model": NAME, "input": [str(batch)] * 2048}).status
+
+    monkeypatch.setattr(Embeddings, "embed", embed)
+    restart(front)
+    with ThreadPoolExecutor(40) as pool:
+        assert set(pool.map(index, range(40))) == {200}
+    assert max(most) <= 8
+
+
+def test_small_bodies_of_unknown_length_take_little_room(front, connect):
+    head = b"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n"
+    body, links = body_of(5), [connect() for _ in range(20)]
+    for link in links:
+        link.sendall(head + b"Hearthnet-Deadline: 10\r\n\r\n%x\r\n%s\r\n" % (len(body), body))
+    front.send("/v1/models").read()
+    for link in reversed(links):
+        link.sendall(b"0\r\n\r\n")
+        assert ending(link) == (200, None)
+
+
 def test_a_request_that_is_too_large_by_itself_is_not_worth_retrying(front, connect):
     front.play(threading.Event())
     link = send(connect(), body_of(5))
@@ -177,14 +219,14 @@ def test_any_mix_of_requests_stays_within_the_room_and_each_ends(seed):
                 for _ in range(draw.randrange(5)):
                     hold.add(int(2 ** draw.uniform(10, 27)))
                     holding = [each for each in open_holds if each in each.program.holds]
-                    assert sum(each.size for each in holding) <= room.MAX_BYTES and len(holding) <= 150
+                    assert sum(each.size for each in holding) <= room.MAX_BYTES and len(holding) <= 100
                     await asyncio.sleep(0)
             endings.append("served")
         except Refused as refusal:
             endings.append(refusal.failure.cause)
 
     async def flood():
-        shared = Room(web.Application(), places=150)
+        shared = Room(web.Application(), places=100)
         await asyncio.wait_for(asyncio.gather(*(request(shared) for _ in range(200))), 30)
         assert not (shared._size or shared._count or shared._programs or shared._waiting)
 

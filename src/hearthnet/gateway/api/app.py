@@ -19,7 +19,7 @@ from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
-from hearthnet.gateway.api.embeddings import MAX_TEXTS, EmbeddingRequests
+from hearthnet.gateway.api.embeddings import EmbeddingRequests, embedding_cost
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.fields import Fields, load
 from hearthnet.gateway.api.intake import Intake, Ticket, Unreached
@@ -65,9 +65,6 @@ from hearthnet.routing.prompt import Prompt
 
 T = TypeVar("T")
 
-# What a text takes for each of its bytes as its tokens, and what its vector takes in a reply.
-_TOKENIZED, _VECTOR_BYTES = 16, 16 << 10
-
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
     "/v1/embeddings, /v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, "
@@ -111,7 +108,7 @@ def add_routes(
         )
 
     def embed(path: str, form: type[Reply], work: Callable[[Fields], Awaitable[Json]]) -> None:
-        app.router.add_post(path, reading(partial(api.embed, work), form, weight=_TOKENIZED))
+        app.router.add_post(path, reading(partial(api.embed, work), form, cost=embedding_cost, patient=True))
 
     offer("/v1/chat/completions", ChatReply, parse_chat, ChatReply)
     offer("/v1/completions", CompletionReply, parse_completion, lambda parsed: CompletionReply(*parsed))
@@ -136,7 +133,7 @@ def add_routes(
     embed("/api/embeddings", OllamaReply, vectors.ollama_single)
     app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
     app.router.add_get("/hearthnet/bans", reading(api.bans))
-    app.router.add_post("/hearthnet/text", reading(api.text, most=MAX_FILE_BYTES, weight=2))
+    app.router.add_post("/hearthnet/text", reading(api.text, most=MAX_FILE_BYTES, cost=lambda size: 2 * size))
     page.add_routes(app, gateway, recent)
     chats.add_routes(app, timers, bodies)
 
@@ -208,8 +205,8 @@ class _Api:
         try:
             async with asyncio.timeout(stated and http[ARRIVED] + stated - self._now()):
                 fields = Fields(await self._reader.read(http, load, body))
-                if isinstance(given := fields.peek("input"), list):
-                    hold.add(min(len(given), MAX_TEXTS) * _VECTOR_BYTES)
+                count = len(given) if isinstance(given := fields.peek("input"), list) else 1
+                hold.add(embedding_cost(len(body), count) - hold.size)
                 return web.json_response(body=json.encode(await work(fields)))
         except EngineError as error:
             raise Refused(Failure(503, "no_embedding_model", str(error))) from None

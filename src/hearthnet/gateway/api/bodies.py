@@ -42,6 +42,13 @@ _TOO_LONG = Failure(
 
 Route = Callable[[web.Request, bytes, Hold], Awaitable[web.StreamResponse]]
 """It is given the request's body, and its part of the room."""
+Cost = Callable[[int], int]
+"""From a body's size, the bytes that it takes with what is made of it."""
+
+
+def usual_cost(size: int) -> int:
+    """The body, its text, and the shares of that."""
+    return 4 * size
 
 
 class Bodies:
@@ -55,20 +62,23 @@ class Bodies:
         form: type[Reply] = Reply,
         most: int = MAX_BODY_BYTES,
         too_long: Failure = _TOO_LONG,
-        weight: int = 4,
+        cost: Cost = usual_cost,
+        patient: bool = False,
     ) -> Handler:
-        """What `route` raises becomes a refusal. With what is made of it, a body counts `weight` times."""
+        """What `route` raises becomes a refusal. One that is `patient` has no default deadline."""
 
         async def handle(http: web.Request) -> web.StreamResponse:
             try:
                 if (size := _size(http, most)) > most:
                     raise Refused(too_long)
                 async with self._room.hold(sender_of(http), size) as hold:
-                    body = await self._read(http, hold, size, weight)
+                    body = await self._read(http, hold, most, cost, patient)
                     if len(body) > most:
                         raise Refused(too_long)
-                    hold.add(weight * len(body) - hold.size)
+                    hold.add(cost(len(body)) - hold.size)
                     return await route(http, body, hold)
+            except web.RequestPayloadError:
+                return refusal(invalid(RequestError(_MISMATCH, None)), form)
             except (RequestError, TimeoutError, Refused, Unreached) as error:
                 if http.writer.output_size:
                     raise
@@ -76,22 +86,23 @@ class Bodies:
 
         return handle
 
-    async def _read(self, http: web.Request, hold: Hold, size: int, weight: int) -> bytes:
-        """It stops once it has over `size` bytes."""
+    async def _read(self, http: web.Request, hold: Hold, most: int, cost: Cost, patient: bool) -> bytes:
+        """It stops once it has over `most` bytes."""
         content, stated = http.content, read_deadline(http)
-        if size > UNASKED_BYTES:
-            least = BASE_DEADLINE_SECONDS + size / (_SPELLING * BYTES_PER_TOKEN * PROMPT_TOKENS_A_SECOND)
-            await hold.reserve(weight * size, http[ARRIVED] + PATIENCE * (stated or least) - self._now())
-            content.set_read_chunk_size(READ_BYTES // 2)
         pieces, end = list[bytes](), http[ARRIVED] + (stated or math.inf)
-        try:
-            while not content.is_eof() and content.total_bytes <= size:
-                pieces.append(await self._next_piece(http, end))
-            body = b"".join([*pieces, content.read_nowait()])
-        except web.RequestPayloadError:
-            raise RequestError(_MISMATCH, None) from None
-        if 0 < len(body) <= size and (coding := _coding(http)):
-            return await asyncio.to_thread(_unpack, body, coding, size + 1)
+        # A body of unknown length is usually small.
+        while not content.is_eof() and (http.content_length or content.total_bytes) <= UNASKED_BYTES:
+            pieces.append(await self._next_piece(http, end))
+        if (needed := cost(size := _size(http, most))) > usual_cost(UNASKED_BYTES):
+            least = BASE_DEADLINE_SECONDS + size / (_SPELLING * BYTES_PER_TOKEN * PROMPT_TOKENS_A_SECOND)
+            seconds = stated or (MAX_DEADLINE_SECONDS if patient else least)
+            await hold.reserve(needed, http[ARRIVED] + PATIENCE * seconds - self._now())
+            content.set_read_chunk_size(READ_BYTES // 2)
+        while not content.is_eof() and content.total_bytes <= most:
+            pieces.append(await self._next_piece(http, end))
+        body = b"".join([*pieces, content.read_nowait()])
+        if 0 < len(body) <= most and (coding := _coding(http)):
+            return await asyncio.to_thread(_unpack, body, coding, most + 1)
         return body
 
     async def _next_piece(self, http: web.Request, end: float) -> bytes:

@@ -22,6 +22,11 @@ _NOT_TEXT = (
 )
 
 
+def embedding_cost(size: int, texts: int = MAX_TEXTS) -> int:
+    """The bytes that a body of this size takes as tokens, and its vectors in the reply."""
+    return 16 * size + min(texts, size // len('"",'), MAX_TEXTS) * (16 << 10)
+
+
 def _as_numbers(vector: list[float]) -> object:
     return msgspec.Raw(msgspec.json.encode(vector))
 

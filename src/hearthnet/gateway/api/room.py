@@ -22,8 +22,9 @@ from hearthnet.node.garbage import give_back
 
 # With all else that a gateway keeps, and one large body being parsed, that is under a gigabyte.
 MAX_BYTES = 448 << 20
-# No large body is read beyond this. The rest is for answers, and for small requests.
-ADMIT_BYTES = 256 << 20
+# No large body is read beyond this. The rest is for answers, for small requests, and for a program beside one
+# that has so many times as much.
+ADMIT_BYTES, FAR_HEAVIER = 256 << 20, 8
 # Once requests have taken this much, the system gets it back when they take an eighth of that.
 FLOOD_BYTES = 64 << 20
 
@@ -104,16 +105,25 @@ class Room:
                 asyncio.get_running_loop().call_later(1, give_back)  # By then its queries have gone too.
 
     def _admit(self) -> None:
+        heaviest = (
+            max(each.size for each in self._programs.values()) if self._waiting and self._programs else 0
+        )
         for program in sorted(self._waiting, key=lambda each: each.size):
             while program.waiting:
                 hold, size = next(iter(program.waiting.items()))
-                if program.size + 2 * size > ADMIT_BYTES - self._size:
+                if not self._fits(program.size, size, heaviest):
                     break
                 del program.waiting[hold]
                 self.count(hold, size)
                 hold.admitted.set()
             else:
                 del self._waiting[program]
+
+    def _fits(self, own: int, size: int, heaviest: int) -> bool:
+        if own + 2 * size <= ADMIT_BYTES - self._size:
+            return True
+        # Or one program's answers, which may grow past that, would shut all others out.
+        return self._size + size <= MAX_BYTES and FAR_HEAVIER * (own + size) < heaviest
 
     async def _on_stop(self, app: web.Application) -> None:
         """The gateway waits only for queries, so each request that is not yet one is told of the stop."""

@@ -86,5 +86,5 @@ def add_routes(app: web.Application, timers: Runtime, bodies: Bodies) -> None:
     app.router.add_post(
         "/hearthnet/chats", bodies.reading(chats.versions, most=_MAX_LIST_BYTES, too_long=_NO_NAMES)
     )
-    put = bodies.reading(chats.put, most=MAX_CHAT_BYTES, too_long=_TOO_LARGE, weight=2)
+    put = bodies.reading(chats.put, most=MAX_CHAT_BYTES, too_long=_TOO_LARGE, cost=lambda size: 2 * size)
     app.add_routes([web.get(path, chats.get), web.put(path, put), web.delete(path, chats.delete)])

@@ -1,10 +1,10 @@
 # The formats of 0.8
 
 **Problem.** The fixes after 0.7.0 change masks, the ledger's rules and what doors are told. Each change of a format costs every volunteer an upgrade. So
-all of that work shares one set of numbers, raised before it began: link 8, store 11 and transcript rules 8. [The rules of 0.5](formats-of-0-5.md#rules)
+all of that work shares one set of numbers, raised before it began: link 8, store 12 and transcript rules 8. [The rules of 0.5](formats-of-0-5.md#rules)
 still hold.
 
-One flipped bit turns 11 into 3, 9, 10 or 15, and never into 1, the format without checksums.
+One flipped bit turns 12 into 4, 8, 13 or 14, and never into 1, the format without checksums. No release has format 11.
 
 ## Who changes what
 

@@ -126,3 +126,5 @@ Among five people three may read, so a liar that kept one other from passing wro
 With three readers, one standing tie now refuses, and names the juror. In the test's 40 queries the liar gets under a third, where it wrote half.
 
 **Cost.** One liar, or one honest disagreement that repeats, stops such a gateway for ten minutes at a time. That also goes for a club of six while one is off. `test_one_lying_juror_among_five_people_stops_no_service` is expected to fail.
+
+A gateway also used to report itself ready while such a deadlock refused all its queries, which a reading of the design found. `/health` and `status` now give the same refusal.

@@ -14,6 +14,7 @@ from hearthnet.ledger.records import Age
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state import ageing
 from hearthnet.ledger.state.transactions import Finding, Opinion, encode_transaction
+from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Busy
 from hearthnet.models.standin import STANDIN_SMALL
 from hearthnet.models.standin.engine import _Writing
@@ -112,6 +113,12 @@ def test_a_marked_answer_passes_two_jurors_before_it_completes(monkeypatch, mark
     town.finish(reading := town.query())
     assert reading.endings[0].audit is (AuditState.PASSED if marked else AuditState.NOT_DRAWN)
     assert town.total("audit_found_pass") == 2 * marked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Six readers for each would fill the jurors")
+def test_a_marked_answer_is_checked_as_strictly_as_a_held_one():
+    gateway = (town := Town(hosts=20)).gateway
+    assert gateway.auditor.lead_for(town.honest[0], gateway.client.exposure(), marked=True) == HELD_LEAD
 
 
 def test_a_member_completes_no_wrong_answer_that_it_marks(monkeypatch):

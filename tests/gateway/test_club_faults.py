@@ -9,7 +9,7 @@ from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.lab.network import Network
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.relay.limits import AddressLimits
-from tests.gateway.rig import completed, failed, request, tool_request
+from tests.gateway.rig import completed, failed, lost_to, request, tool_request
 from tests.gateway.test_overload import done
 
 
@@ -154,6 +154,20 @@ def test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without():
     for host in network.hosts:
         probations.impose(host, Probation.DOUBTED)
     assert failed(network, network.ask(request())).code == "no_jury"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Or not judging would shut rivals out"
+)
+def test_one_juror_alone_passes_no_answer_of_a_host_on_probation():
+    network = six_people()
+    gateway = network.gateway
+    for host in list(filter(gateway.client.entries.leave_usable, gateway.ledger.roster.hosts()))[2:]:
+        network.machines[host.id].crash()
+    network.world.run(60)
+    for host in network.hosts:
+        gateway.auditor.probations.impose(host, Probation.UNCHECKED)
+    assert lost_to("no_jury", network, network.ask(request())) == 1
 
 
 def test_a_doubt_rules_out_the_smaller_lead_while_its_case_is_still_open():

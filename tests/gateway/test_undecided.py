@@ -290,7 +290,7 @@ def test_doubts_that_too_few_jurors_are_there_to_lift_leave_most_hosts_in_use_or
 
 
 def lied_to():
-    """Five people, of whom one doubts all answers of another. Returns the liar, and 40 queries' endings."""
+    """Five people, of whom one doubts all answers of another. Gives the liar, 40 endings and the gateway."""
     network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
     nodes, may_read = network.gateway.ledger.roster.nodes, network.gateway.client.exposure().may_read
     liar, victim, _ = (host for host in network.hosts if may_read(nodes[host]))
@@ -299,11 +299,12 @@ def lied_to():
         done(Grade.DOUBT) or nothing if job.transcript.terms.host == victim else grade(job, done)
     )
     network.gateway.auditor.probations.impose(victim, Probation.DOUBTED)
-    return network.hosts[liar], [each.endings[0] for each in ask_in_turn(network, 40)]
+    return network.hosts[liar], [each.endings[0] for each in ask_in_turn(network, 40)], network.gateway
 
 
 def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
-    liar, endings = lied_to()
+    liar, endings, gateway = lied_to()
+    assert gateway.unready().message == endings[-1].message
     assert liar.queries <= len(endings) / 3 and liar.key.id.hex()[:8] in endings[-1].message
 
 

@@ -10,7 +10,7 @@ from hearthnet.net.paths import mode_of
 
 # Format 1 had no checksums. Formats from 4 on have records that the release before would erase or overlook.
 # There is no format 3, 5 or 9, which one flipped bit would turn into 1.
-FORMAT_VERSION = 11
+FORMAT_VERSION = 12
 _FIRST_CHECKSUMMED_FORMAT = 2
 _CHECKSUM_BYTES = 4
 

@@ -156,9 +156,7 @@ def test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without():
     assert failed(network, network.ask(request())).code == "no_jury"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Or not judging would shut rivals out"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Or not judging would shut rivals out")
 def test_one_juror_alone_passes_no_answer_of_a_host_on_probation():
     network = six_people()
     gateway = network.gateway

@@ -31,6 +31,7 @@ def step(tmp_path, monkeypatch):
 
     monkeypatch.setattr(recover, "_find_halt", find_halt)
     monkeypatch.setattr(recover, "_gone", gone)
+    monkeypatch.setattr(recover, "_check_release", gone)
 
     def step(action, name, now=1.0, give_up=(), **given):
         options = {"gone": [], "forfeit": 0, "afresh": False, "give_up": give_up, "link": None}

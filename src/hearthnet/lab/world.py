@@ -133,6 +133,8 @@ class World:
 class Disk(MemoryStore):
     """A store whose newest batches are lost in a crash."""
 
+    plays_a_disk = True
+
     def __init__(self, machine: "Machine") -> None:
         super().__init__(machine)
         self.synced: dict[bytes, bytes] = {}

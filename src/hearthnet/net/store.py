@@ -48,6 +48,8 @@ class MemoryStore:
 
     misread = False
 
+    plays_a_disk = False
+
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self.items: dict[bytes, bytes] = {}
@@ -109,6 +111,11 @@ class Resident:
             elif value is not None and key not in self._items:
                 insort(self._keys, key)
         apply_batch(self._items, batch)
+
+
+def resident(store: Store) -> Store:
+    """A store that is only memory needs no copy, which would double a large test network's."""
+    return store if isinstance(store, MemoryStore) and not store.plays_a_disk else Resident(store)
 
 
 def apply_batch(items: MutableMapping[K, V], batch: Mapping[K, V | None]) -> None:

@@ -214,7 +214,7 @@ def test_several_answers_complete_under_the_head_that_completes_one(scene, strea
     scene.send(count=2, messages=HELLO, n=2, max_tokens=100, stream=stream)
     for query in scene.queries:
         scene.until(State.STREAMING, query)
-    scene.halt(head_age=22)
+    scene.halt(head_age=21)
     scene.run(5)
     text, ended = scene.read()
     assert ended and text.count('"finish_reason":"') == 2

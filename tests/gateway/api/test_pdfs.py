@@ -17,6 +17,7 @@ from queue import Queue
 from random import Random
 
 import anthropic
+import psutil
 import pypdfium2
 import pytest
 from cryptography.hazmat.decrepit.ciphers.algorithms import ARC4
@@ -678,6 +679,15 @@ def test_a_file_waits_for_its_turn_by_its_request_s_deadline(front, paused, monk
         child.send_signal(signal.SIGCONT)
         paused().send_signal(signal.SIGCONT)
         assert first.result().status == patient.result().status == 200
+
+
+def test_a_reader_is_given_none_of_the_user_s_variables(front, paused, monkeypatch):
+    monkeypatch.setenv("SOME_API_KEY", "secret")
+    with ThreadPoolExecutor() as pool:
+        reply, child = pool.submit(front.send, "/hearthnet/text", pdf(says("One"))), paused()
+        given = psutil.Process(child.pid).environ()
+        child.send_signal(signal.SIGCONT)
+        assert reply.result().status == 200 and "SOME_API_KEY" not in given
 
 
 def test_a_reader_that_stays_paused_gives_up_its_turn(front, paused, monkeypatch):

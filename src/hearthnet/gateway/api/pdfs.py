@@ -37,6 +37,8 @@ _CRASHES = {
     getattr(signal, f"SIG{name}", None) for name in ("XCPU", "SEGV", "BUS", "ILL", "FPE", "ABRT", "TRAP")
 }
 _WINDOWS_CRASHES = 0x8000_0000
+# How the variables begin that Python needs to start. The others may hold the user's secrets.
+_NEEDED = "PYTHON", "LD_", "DYLD_", "SYSTEMROOT", "WINDIR"
 
 
 class _Reading(msgspec.Struct):
@@ -101,7 +103,8 @@ async def _run(data: bytes) -> _Reading | None:
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,  # It could quote the file, and a log is on a disk.
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        env={name: value for name, value in os.environ.items() if name.startswith(_NEEDED)}
+        | {"PYTHONPATH": os.pathsep.join(sys.path)},
         start_new_session=True,  # A terminal's signal is for the gateway.
     )
     try:

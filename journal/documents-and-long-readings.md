@@ -1,5 +1,7 @@
 # Documents and long readings
 
+Its rules for a PDF's lines, columns, entries and scans were replaced by [comparing a page's ink with its text](comparing-a-pdf-s-ink-with-its-text.md).
+
 **Problem.** Testers, who were models, used 0.6.0 (commit `25a1af8b`) as people would. PDFs were refused. The terminal showed nothing for 75 s while a real model read 3,280 tokens, and the page said only "answering…".
 Several apps stopped at a refusal. All figures here are from two shared cores of a busy AMD EPYC, with the stand-in.
 

@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
 - [A juror whose five doors are all down is still counted](a-juror-behind-five-dead-doors.md)
 - [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
@@ -28,6 +29,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Some damaged PDFs were read as other text](damaged-pdfs-are-read-as-other-text.md)
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
 - [Retries deepen an overload](retries-deepen-an-overload.md)
@@ -104,6 +106,22 @@ for another bug.
 
 ## Fixed
 
+- [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)
+- [A printed form's ticks were lost with no mark](pdf_drawn_ticks_are_lost_without_a_mark.md)
+- [A PDF's debit reached the model under Credit](pdf_amount_lands_in_the_wrong_column.md)
+- [A PDF's fraction reached the model as another number](pdf_fraction_becomes_another_number.md)
+- [A PDF's 50 μg reached the model as 50 mg](pdf_micrograms_become_milligrams.md)
+- [A PDF's stamp or signature was dropped with no mark](pdf_stamp_is_dropped_without_a_mark.md)
+- [Hindi and Thai from Chromium were garbled](pdf_in_hindi_or_thai_is_garbled.md)
+- [A receipt with a logo was refused as a scan](pdf_with_a_logo_is_refused_as_a_scan.md)
+- [Words that slashes or Xs struck out were not marked](slashes-over-a-word-are-not-marked.md)
+- [A killed reader had a sound PDF refused as damaged](killed_reader_marks_a_sound_pdf_damaged.md)
+- [Once PDFs waited 20 s, almost none was read](pdfs_that_wait_are_all_refused.md)
+- [A long question waited behind all of another program's batch](long_question_waits_behind_anothers_batch.md)
+- [One large word took the spaces from a PDF's line](pdf_large_figure_removes_a_lines_spaces.md)
+- [A root's sign, or a power's power, moved to the line above](pdf_root_or_power_moves_to_another_line.md)
+- [The line over a total made two amounts one fraction](pdf_sum_line_becomes_a_fraction.md)
+- [Short columns of prose were sent side by side](pdf_short_columns_are_interleaved.md)
 - [Nodes on a given-up branch named false causes](nodes_on_a_given_up_branch_name_false_causes.md)
 - [A disk that was full at a vote shut a member's gateway out](full_disk_at_a_vote_shuts_a_member_out.md)
 - [`hearthnet upgrade` skipped a host beside a hidden gateway](upgrade_skips_a_host_beside_a_hidden_gateway.md)

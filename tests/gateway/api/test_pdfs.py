@@ -338,6 +338,12 @@ def test_long_answers_that_are_drawn_after_all_questions_stay_beside_them(front)
     assert read(front, pdf(drawn)).split()[2:] == b" ".join(map(b" ".join, rows)).decode().split()
 
 
+def test_a_slanted_f_keeps_the_space_after_it(front):
+    file = pdf(b"BT /Arabic 12 Tf 20 400 Td [(of) -230 (love)] TJ ET")
+    old = b"Helvetica /Encoding <</Differences [97 /uni0627]>>"
+    assert read(front, file.replace(old, b"Times-Italic".ljust(len(old)))).endswith("of love")
+
+
 def test_a_power_of_a_power_is_no_digit_of_it(front):
     assert read(front, pdf(placed((10, 20, 400, b"2"), (7, 26, 404, b"3"), (5, 30, 407, b"2")))).endswith(
         "2^{3^{2}}"

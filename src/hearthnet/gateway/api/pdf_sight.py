@@ -133,7 +133,9 @@ class Sight:
                     width = (ink.left + ink.right) * text.cos + (ink.top + ink.bottom) * text.sin - 2 * along
                 else:
                     raw.FPDFText_GetLooseCharBox(page, at, loose)
-                    width = abs(a * (loose.right - loose.left) + c * (loose.top - loose.bottom))
+                    width = (
+                        max(a * loose.left + c * loose.top, a * loose.right + c * loose.bottom) + e - along
+                    )
                 text.letters.append(Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap))
                 gap = 0
         return found

@@ -3,6 +3,7 @@
 import json
 import re
 from collections import Counter
+from collections.abc import Sequence
 from datetime import datetime, time
 from decimal import Decimal
 from random import Random
@@ -15,9 +16,10 @@ from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.ledger.records import Model
-from hearthnet.models.engine import Answer, Finish
+from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import Message, Request, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser
+from tests.models.support import text_of
 
 STANDARD = jsonschema.Draft202012Validator
 FORMATS = jsonschema.FormatChecker(["email", "date", "ipv4"])
@@ -113,18 +115,25 @@ def all_fit(texts: list[str], schema: str) -> bool:
     )
 
 
-def breaks_off(text: str) -> bool:
-    """Whether what follows its thought is no JSON, as where a model has written on after a value."""
-    said = re.sub(r"(?s)\A\s*<think>.*?</think>\s*", "", text)
-    bodies = re.sub(r"</tool_call>\s*<tool_call>", ",", said).removeprefix("<tool_call>")
-    try:
-        values = json.loads(f"[{bodies.rpartition('</tool_call>')[0] if said.startswith('<') else said}]")
-        json.dumps(values, ensure_ascii=False).encode()
-    except ValueError:
-        return True
-    return said.count("<tool_call>") > said.count("</tool_call>") or len(values) != max(
-        1, said.count("<tool_call>")
-    )
+def values_in(tokens: Sequence[Token]) -> list[Any] | None:
+    """The JSON, or each call's arguments, as the model wrote them. None if any is no JSON."""
+    rest, values = re.sub(r"(?s)\A\s*<think>.*?</think>\s*", "", text_of(tokens)), []
+    while not (values and "<tool_call>".startswith(rest.lstrip("\n")) and rest.strip() != "<tool_call>"):
+        opening = re.match(r"\s*(<tool_call>\s*|<s>\w+<s>|)", rest)
+        assert opening
+        try:
+            value, end = json.JSONDecoder().raw_decode(rest, opening.end())
+            json.dumps(value, ensure_ascii=False).encode()
+        except ValueError:
+            return None
+        rest, is_common = rest[end:], opening[1].startswith("<tool_call>")
+        if is_common and not (isinstance(value, dict) and re.match(r"\n?</tool_call>", rest)):
+            return None
+        if rest and not opening[1]:
+            return None
+        values.append(value.get("arguments") if is_common else value)
+        rest = rest.partition("</tool_call>")[2] if is_common else rest
+    return values
 
 
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
@@ -144,7 +153,7 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
         assert failure.code == "invalid_answer"
         said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
         texts = [reply.text] if request.schema else said
-        assert breaks_off(display.text) or not all_fit(texts, schema), (display.text, request)
+        assert values_in(answer.tokens) is None or not all_fit(texts, schema), (display.text, request)
         tally["failed"] += 1
         return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]

@@ -15,6 +15,7 @@ from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.models.call_forms import CallForm
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish, Token
+from hearthnet.models.quotes import unveiled
 from hearthnet.models.request import Message, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 from tests.models.support import ask
@@ -170,6 +171,8 @@ def test_whatever_a_host_writes_no_opening_is_shown_and_text_without_one_is_unch
         assert display.text == text
     else:
         assert shown.startswith(plain.feed(f"{before}<tool_call>")) and display.text.startswith(before)
+        if "<tool_call>" not in display.text:  # Each opening was only mentioned.
+            assert unveiled(display.text) == text
         assert display.holdback.holding or not calls_in(display.text)
 
 

@@ -1,5 +1,6 @@
 """Most of these tests run SmolLM2-135M. `make test-llama` compiles llama.cpp and downloads it."""
 
+import re
 from contextlib import closing
 from threading import Timer
 from time import monotonic
@@ -9,6 +10,7 @@ import pytest
 pytest.importorskip("llama_cpp", reason="run: make test-llama")
 
 from hearthnet.models.catalog import BUILT_IN
+from hearthnet.models.llama import json_rules
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.files import find_weights
@@ -49,6 +51,14 @@ def weights(model):
 def plain(tmp_path_factory):
     """A tiny model's vocabulary, for trying templates on."""
     return Vocabulary(tiny.make(tmp_path_factory.mktemp("tiny"))[1])
+
+
+@pytest.fixture
+def seldom_astray(monkeypatch):
+    """Random weights write on after nearly every value. So here only one letter leads an answer astray."""
+    rules = [re.sub(r"^((?:onward|word)\[.*\]): .*", r'\1: "x"', rule) for rule in json_rules._COMMON]
+    assert len(set(rules) - set(json_rules._COMMON)) == 2
+    monkeypatch.setattr(json_rules, "_COMMON", rules)
 
 
 @pytest.fixture(scope="module")

@@ -131,7 +131,8 @@ def test_a_control_token_among_the_given_ones_is_the_requesters_doing(driver, ll
 def test_a_host_that_goes_on_from_a_control_token_marks_its_part(driver, llama, engine, monkeypatch):
     monkeypatch.setattr(Evidence, "bars_continuing", lambda *_: False)  # As if a seed had made it likely.
     [answer] = driver.answer(llama, [request := replace(STORY, max_tokens=4)])
-    for first, marked in (answer.tokens[0], False), (replace(answer.tokens[0], id=1, text=b""), True):
+    control = replace(answer.tokens[0], id=llama.vocabulary.encode("<issue_start>")[0], text=b"")
+    for first, marked in (answer.tokens[0], False), (control, True):
         puller = Puller(engine, request, (first,))
         driver.run_until(lambda puller=puller: puller.ended)
         assert puller.answer().marked is marked and len(puller.tokens) > 1

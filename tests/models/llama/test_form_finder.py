@@ -1,22 +1,23 @@
 """Template, grammar, juror and gateway agree on a model's own form of tool call."""
 
 import json
+import re
+from collections import Counter
 from contextlib import closing
 
 import pytest
 
 from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.call_forms import Translator, form_of
-from hearthnet.models.engine import Finish, Grade
+from hearthnet.models.engine import Finish, Grade, Token
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammars
 from hearthnet.models.llama.prompts import Prompter, Thought
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.request import Tool, ToolCall
+from hearthnet.models.request import Tool
 from hearthnet.models.settings import EngineSettings
-from hearthnet.models.tool_calls import ToolCallParser, is_filler
 from tests.models.llama import tiny
-from tests.models.schemas import valid
+from tests.models.schemas import valid, values_in
 from tests.models.support import ask, text_of
 
 
@@ -36,30 +37,34 @@ PAIRS = (
 SCHEMA = {
     "properties": {
         "port": {"type": "string", "enum": ["7", "Å"]},
-        "code": {"type": "string", "pattern": "^[ab]{2}$"},
-        "days": {"type": "integer", "minimum": 1, "maximum": 9},
+        "high": {"type": "boolean", "const": True},
     },
-    "required": ["port", "days"],
+    "required": ["port", "high"],
     "additionalProperties": False,
 }
 TIDE = Tool("tide", "", json.dumps(SCHEMA), strict=True)
 
 
+@pytest.mark.usefixtures("seldom_astray")
 def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_jurors(driver, tmp_path):
     model, path = tiny.make(tmp_path, template=template(OBJECTS), endless=False)
-    requests = [ask(seed=seed, tools=(TIDE,), must_call=True, temperature=2) for seed in range(16)]
+    requests = [
+        ask(seed=seed, tools=(TIDE,), must_call=True, temperature=2, max_tokens=600) for seed in range(32)
+    ]
     with closing(Llama(driver, model, path, EngineSettings(threads=1))) as llama:
         answers = driver.answer(llama, requests)
         for pair in zip(requests, answers, strict=True):
             assert driver.weigh(llama, *pair).grade(model.tolerances) is Grade.PASS
     texts = [text_of(answer.tokens) for answer in answers]
     assert {"<s>" in text for text in texts} == {True, False}, "both forms must come up"
+    tally = Counter()
     for text in texts:
-        translator, parser = Translator(form_of(model), requests[0]), ToolCallParser()
-        first, *rest = *parser.feed(shown := translator.feed(text) + translator.flush()), parser.flush()
-        calls = [first, *(each for each in rest if not (isinstance(each, str) and is_filler(each)))]
-        fits = all(isinstance(each, ToolCall) and valid(json.loads(each.arguments), SCHEMA) for each in calls)
-        assert fits == (not misfit(requests[0], shown, Finish.STOP)), text
+        translator = Translator(form_of(model), requests[0])
+        failure = misfit(requests[0], translator.feed(text) + translator.flush(), Finish.STOP)
+        values = values_in([Token(0, re.sub(r",(?=\s*})", "", text).encode())])
+        tally[fits := values is not None and all(valid(each, SCHEMA) for each in values)] += 1
+        assert fits == (not failure), text
+    assert min(tally[True], tally[False]) >= 3, tally
 
 
 def test_a_call_after_free_text_must_fit_even_beside_a_tool_that_cannot_be_enforced(tmp_path):

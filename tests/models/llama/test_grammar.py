@@ -28,6 +28,10 @@ COMMON_CALL = '<tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_
 CALLS = {
     "common": (tiny.TURNS, COMMON_CALL),
     "objects": (template(OBJECTS), '<s>tide<s>{"town": "Oslo"}'),
+    "tagged": (
+        template("<tool_call>{{ c.name }}={{ c.arguments | tojson }}</tool_call>"),
+        '<tool_call>tide={"town": "Oslo"}</tool_call>',
+    ),
     "pairs": (template(PAIRS), COMMON_CALL),
 }
 

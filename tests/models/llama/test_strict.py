@@ -18,6 +18,7 @@ from tests.models.support import Puller
 
 
 @pytest.mark.parametrize("text", [tiny.TURNS, template(OBJECTS)], ids=["common form", "own form"])
+@pytest.mark.usefixtures("seldom_astray")
 def test_every_finished_answer_fits_its_schema(driver, tmp_path, text):
     """The weights are random, so answers go wherever the grammar lets them. A second host finishes each."""
     model, path = tiny.make(tmp_path, template=text + "<think>\n", endless=False)

@@ -86,3 +86,4 @@ Leads that proved to be bugs have their own pages.
 - By reading, a failed start may still widen `entries` if a relay has moved since the last checkpoint.
 - By reading, a remedy's `status --network --dir` may go round the proxy if it is run on a host's folder.
 - With epochs of 40 s and pauses of 25 s, 19 of 1,453 queries ran out their deadlines.
+- By reading, if one person's usual folders are of two networks and one has switched, its program also runs commands that are meant for the other, unless they have `--dir`.

@@ -313,3 +313,16 @@ def test_no_node_learns_of_a_switch_that_a_power_cut_could_take_from_every_relay
         node.ledger.watch(partial(note, name, node.ledger))
     assert network.world.run_until(lambda: network.gateway.ledger.hurry() or len(told) == len(nodes), 40)
     assert all(told.values())
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize(("relays", "dead", "cut"), [(7, 0, 2), (5, 1, 1)])
+def test_seats_that_disagree_on_who_works_still_end_the_epoch(seed, relays, dead, cut):
+    """Some relays can't reach some others, which the ledger outlasts."""
+    network, _, ids = late_in_an_epoch(seed, relays)
+    machines, ledger = [network.machines[relay] for relay in ids], network.relays[ids[-1]].ledger
+    epoch = ledger.roster.epoch.number
+    network.world.partition(machines[:cut], machines[cut : 2 * cut])
+    for machine in machines[3 : 3 + dead]:
+        machine.crash()
+    assert network.world.run_until(lambda: ledger.roster.epoch.number > epoch, 45)

@@ -4,13 +4,16 @@ import asyncio
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from hearthnet.cli import host as host_command
 from hearthnet.cli.host import _find_model
 from hearthnet.lab.devnet import wait_for
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from hearthnet.node.config import make_config
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
@@ -40,6 +43,20 @@ def test_the_only_model_is_the_networks_and_not_an_old_join_files():
 
     visitor = SimpleNamespace(ledger=SimpleNamespace(roster=roster), catch_up=catch_up)
     assert asyncio.run(_find_model("", visitor)) == STANDIN_SMALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_host_starts_though_its_saved_model_has_been_replaced(tmp_path, monkeypatch):
+    roster = SimpleNamespace(models={STANDIN_SMALL.name: STANDIN_SMALL})
+    visitor = SimpleNamespace(ledger=SimpleNamespace(roster=roster), catch_up=AsyncMock())
+    monkeypatch.setattr(host_command, "visit", lambda _, errand: asyncio.run(errand(visitor)))
+    (folder := Folder(tmp_path)).write_config(make_config({"role": "host", "model": STANDIN.name}, "a test"))
+    refusal = ""
+    try:
+        host_command.check_start(folder, folder.config, SimpleNamespace(join=None, model=None), may_wait=True)
+    except SetupError as error:
+        refusal = str(error)
+    assert "choose one of this network's models" not in refusal
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """After a switch, the `hearthnet` that people type is still the old release's."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -78,3 +79,11 @@ def test_the_release_that_the_network_runs_can_name_itself(home, switched):
     install(home / "gateway", f"echo {RELEASE}")
     typed(home, f"upgrade {home / 'gateway/program'}")
     assert (RELEASE in programs.named(Folder(home / "gateway"))) == switched
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_new_node_beside_one_that_has_switched_runs_its_release(home):
+    shutil.rmtree(home / "gateway")
+    install(home / "host", 'echo "new: $*"')
+    line = f"gateway --join {home / 'mine.json'}"
+    assert typed(home, line).stdout == f"new: {line}\n"

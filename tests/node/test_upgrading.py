@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import sys
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -115,3 +116,18 @@ def test_the_command_covers_a_host_beside_a_hidden_gateway_and_names_what_it_lea
     upgrade.run(argparse.Namespace(program=sys.executable, dir=None))
     assert [LATER in programs.named(folder) for folder in folders] == [True, True, False]
     assert f"{folders[2].path} is left out" in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_node_that_starts_during_a_commands_trial_leaves_its_copy_alone(tmp_path, monkeypatch):
+    (folder := Folder(tmp_path)).write_config(make_config({"role": "gateway"}, "a test"))
+    kept = []
+
+    async def run(_program, _seconds, _action, copy):
+        upgrading.Successor(Folder(tmp_path), ())
+        kept.append(Folder(Path(copy)).config_path.exists())
+        return LATER
+
+    monkeypatch.setattr(programs, "_run", run)
+    asyncio.run(programs.rehearse(folder, "program"))
+    assert kept == [True]

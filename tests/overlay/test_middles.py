@@ -168,6 +168,18 @@ def test_among_four_relays_a_second_round_gets_round_a_hosts_only_free_door(seed
     Trial(network, host=next(host for host in roster.hosts() if host.operator == owned.operator)).completes()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_among_four_relays_no_entry_is_a_door():
+    network = club(6, 4, 1)
+    roster = network.gateway.ledger.roster
+    owned, dead = (relay for relay in roster.relays() if not network.gateway.client.entries.keeps(relay))
+    ours = {entry.key.id for entry in entries(network)}
+    network.machines[dead.id].pause()
+    shares = watch_shares(network)
+    Trial(network, host=next(host for host in roster.hosts() if host.operator == owned.operator)).finish()
+    assert not ours & {door for _, door, _ in shares}
+
+
 def colluding(network):
     """A sixth of the relays that can be middles."""
     return [relay for relay in network.relays if relay not in network.gateway.client.entries.kept][::6]

@@ -138,6 +138,22 @@ def test_other_queries_end_while_a_request_of_many_messages_is_parsed(front, mon
         assert [*statuses, large.result().status, front.chat(messages=many).status] == [200, 503, 200, 200]
 
 
+def test_a_deep_schema_with_few_commas_is_parsed_off_the_loop(front, monkeypatch):
+    threads, read_request = [], chat_request.read_request
+
+    def noting(*given, **more):
+        threads.append(threading.current_thread())
+        return read_request(*given, **more)
+
+    monkeypatch.setattr(chat_request, "read_request", noting)
+    deep = json.loads("[" * 50 + "]" * 50)
+    for lists in (1, MANY_VALUES // 40):
+        schema = {"type": "object", "examples": [deep] * lists}
+        front.chat(tools=[{"type": "function", "function": {"name": "f", "parameters": schema}}]).read()
+    on_the_loop, aside = threads
+    assert aside is not on_the_loop
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the client's type demands a finish reason of every chunk"
 )

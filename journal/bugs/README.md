@@ -8,6 +8,15 @@ for another bug.
 
 ## Open
 
+- [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
+- [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
+- [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)
+- [After a switch, a new node starts as the old release](new_node_starts_as_the_old_release.md)
+- [One slow downlink has a shared system prompt refused](one-slow-host-has-a-shared-prompt-refused.md)
+- [Four known delays also show on real processes](known_delays.md)
+- [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)
+- [A starting node spoils `upgrade`'s trial, and a self-test is silent](an-upgrades-trial-and-a-silent-self-test.md)
+- [Some tests pass by their seeds, or ask less than they did](tests-that-pass-by-their-seeds.md)
 - [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
 - [A juror whose five doors are all down is still counted](a-juror-behind-five-dead-doors.md)
 - [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
@@ -106,6 +115,7 @@ for another bug.
 
 ## Fixed
 
+- [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)
 - [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)
 - [A printed form's ticks were lost with no mark](pdf_drawn_ticks_are_lost_without_a_mark.md)
 - [A PDF's debit reached the model under Credit](pdf_amount_lands_in_the_wrong_column.md)

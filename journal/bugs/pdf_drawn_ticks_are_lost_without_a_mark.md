@@ -10,6 +10,8 @@ A tester, a model, found it by using 0.7.0 as a demanding user would.
 
 **Fix.** All ink that is no rule, ground or underline gets a mark in its place. An outline with a plain middle is `[Empty box]`, so a model can usually tell which option has something in it.
 
+Our first version took the sides of boxes in a close list for two dashed rules, and lost a cross between them. It also let an empty middle speak for a tick in the box's corner.
+
 **Cost.** Shadows and other ornaments get needless marks. A choice that is shown only by an underline, bold type or a colour still gets none.
 
-**Test.** `test_whatever_is_drawn_at_one_of_two_options_is_marked_there`, and the forms in `test_printed_pages_are_read_as_they_were_written`.
+**Test.** `test_whatever_is_drawn_at_one_of_two_options_is_marked_there`, `test_boxes_in_a_close_list_are_not_taken_for_rules`, `test_a_tick_in_a_large_box_s_corner_is_marked`, and the forms in `test_printed_pages_are_read_as_they_were_written`.

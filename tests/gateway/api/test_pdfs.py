@@ -319,6 +319,19 @@ def test_a_cell_that_is_only_shaded_or_crossed_is_marked_in_its_column(front, dr
     assert row.split() == ["Anna", DRAWING] and abs(row.index(DRAWING) - head.index("Tu")) < 3
 
 
+@pytest.mark.parametrize(
+    "tick", [b"20 375 m 29 384 l 20 384 m 29 375 l S", b"22 379 5 1 re f", b"20 375 9 9 re f"]
+)
+def test_boxes_in_a_close_list_are_not_taken_for_rules(front, tick):
+    boxes = b"".join(b".5 w 20 %d 9 9 re S " % (399 - 12 * at) for at in range(5))
+    lines = read(front, pdf(placed(*((9, 34, 400 - 12 * at, b"Option") for at in range(5))) + boxes + tick))
+    assert [DRAWING in line for line in lines.splitlines()[1:]] == [False, False, True, False, False]
+
+
+def test_a_tick_in_a_large_box_s_corner_is_marked(front):
+    assert DRAWING in read(front, pdf(says("Agreed") + b"60 392 24 24 re S 63 412 m 64 410 l 66 413 l S"))
+
+
 def test_words_stand_where_the_page_has_them_in_whatever_order_they_are_drawn(front):
     labels, values = (
         [(9, 20, 400, b"Income"), (9, 20, 380, b"Debts")],

@@ -3,13 +3,13 @@
 Each kind of page draws its content from a seed. It yields the page's blocks, and a check of what was read.
 """
 
-import json
 import os
 import re
 from random import Random
 
 import pytest
 
+from hearthnet.gateway.api import pdf_text
 from hearthnet.gateway.api.pdf_fonts import UNKNOWN
 from hearthnet.gateway.api.pdf_lines import CROSSED, DRAWING, FRAMED, HIDDEN
 from hearthnet.gateway.api.pdf_marks import EMPTY
@@ -220,16 +220,16 @@ KINDS = prose, receipts_and_slides, tables, forms, strikes, stamps, numbers, for
 
 
 @pytest.mark.parametrize("program", [LibreOffice, Chromium, Typst])
-def test_printed_pages_are_read_as_they_were_written(front, request, tmp_path, monkeypatch, program):
+def test_printed_pages_are_read_as_they_were_written(request, tmp_path, monkeypatch, program):
     furnish(tmp_path, monkeypatch)
     printer = program(request.getfixturevalue("browser") if program is Chromium else tmp_path)
     random = Random(SEED)
     cases = [(kind.__name__, *case) for _ in range(3) for kind in KINDS for case in kind(printer, random)]
     (tmp_path / "pages.pdf").write_bytes(file := printer.print([blocks for _, blocks, _ in cases]))
-    reply = json.load(front.send("/hearthnet/text", file))
-    assert "text" in reply, reply
+    # Not through a gateway, whose reader gives way to all other tests, and may then take too long.
+    texts = [each.partition("\n")[2] for each in pdf_text._pages(file)]
     wrong = []
-    for (kind, _, check), text in zip(cases, re.split(r"\[Page \d+\]\n?", reply["text"])[1:], strict=True):
+    for (kind, _, check), text in zip(cases, texts, strict=True):
         try:
             check(text)
         except (AssertionError, StopIteration) as error:

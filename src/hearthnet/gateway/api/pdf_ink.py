@@ -160,7 +160,10 @@ class Ink:
         if self.blank:
             return
         self._level, self._upright = level.joined(_HALF_GAP, 0), upright.joined(0, _HALF_GAP)
-        rows, columns = self._level.solid(_HALF_RULE, 0), self._upright.solid(0, _HALF_RULE)
+        rows = self._level.solid(_HALF_RULE, 0)
+        # The sides of boxes in a close list are no dashes of one line.
+        lids = (level.solid(THIN + 1, 0) - rows.grown(0, 2)).grown(2, _HALF_GAP)
+        columns = (self._upright - lids | upright).solid(0, _HALF_RULE)
         # What is thicker is a texture, as in a photograph.
         texture = self._edges.solid(THIN, THIN).grown(THIN, THIN)
         self._rows = rows - rows.solid(0, THIN) - texture
@@ -198,7 +201,7 @@ class Ink:
 
     def shapes(self) -> list[Box]:
         """All that is no rule, and no short side or round corner between rules."""
-        found = (box.grown(-2, -2) for box, _ in self._rest.grown(2, 2).patches())
+        found = (box.grown(-1, -1) for box, _ in self._rest.grown(1, 1).patches())
         return [box for box in found if not self._is_joint(box)]
 
     def _is_joint(self, box: Box) -> bool:
@@ -209,7 +212,9 @@ class Ink:
             return True
         if box.width <= min(2 * THIN, box.height):
             return all(self._rules.meets(Box(left, y - 2, right, y + 2)) for y in (top, bottom))
-        corners = (Box(x, y, x, y).grown(3, 3) for x in (left, right) for y in (top, bottom))
+        corners = [Box(x, y, x, y).grown(3, 3) for x in (left, right) for y in (top, bottom)]
+        if not any(self._rows.meets(each.grown(2, 2)) for each in corners):
+            return False
         along = Box((left + right) // 2, top - 6, (left + right) // 2 + 1, bottom + 6)
         return (
             box.width <= _CORNER and sum(map(self._rules.meets, corners)) > 1 and not self._rows.meets(along)

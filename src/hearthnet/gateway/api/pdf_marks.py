@@ -161,8 +161,8 @@ class Marks:
             for each in held:
                 each.mark = FRAMED
         elif not _is_underline(box, near):
-            self._add(self._drawing(box, [each for each in near if not each.loose], bool(held)))
-            return not held
+            self._add(word := self._drawing(box, [each for each in near if not each.loose], bool(held)))
+            return not held and word.text != EMPTY
         return False
 
     def _drawing(self, box: Box, near: list[Word], has_words: bool) -> Word:

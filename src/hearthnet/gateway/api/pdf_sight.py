@@ -219,7 +219,7 @@ class Sight:
                 continue
             # A word or a number is marked whole, and so is a turned line.
             parts = [list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))]
-            near = word.alone or self.ink.is_near(place._replace(top=int(word.base - 0.6 * word.size)))
+            near = word.alone or self.ink.is_near(place._replace(top=int(word.base - 0.65 * word.size)))
             crossed = [
                 hit for part in parts for hit in [near and any(map(self._is_crossed, part))] * len(part)
             ]
@@ -238,7 +238,7 @@ class Sight:
         cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))
         level, size = abs(cos) > abs(sin), letter.size
         tall = min(letter.ink.height if level else letter.ink.width, 0.7 * size)
-        heights = letter.base - _BAND[0] * size, letter.base - max(_BAND[1] * size, 0.82 * tall)
+        heights = letter.base - _BAND[0] * size, letter.base - max(_BAND[1] * size, tall - 0.1 * size)
         corners = list(product((letter.along + 1.5, max(letter.end - 1.5, letter.along + 1.5)), heights))
         xs, ys = (
             [round(x * cos - y * sin) for x, y in corners],

@@ -146,6 +146,14 @@ def test_a_hosts_commands_dial_none_of_the_gateways_readers(tmp_path, net, direc
     assert direct == entries
 
 
+@pytest.mark.parametrize("command", [*COMMANDS, "network invite"])
+def test_nor_do_those_of_a_stopped_relay_which_may_have_moved_away(tmp_path, net, direct, command):
+    stopped_node(tmp_path, net, RelayConfig(address=Person(tmp_path, net).unused))
+    entries = gateway_with_readers(tmp_path, net)
+    main(command.split())
+    assert direct == entries
+
+
 def test_a_running_hosts_doors_serve_its_commands_when_the_gateway_has_no_entry(tmp_path, net, direct):
     (tmp_path / "host").symlink_to(net.hosts[0].dir)
     gateway_with_readers(tmp_path, net, carriers=0)

@@ -180,6 +180,15 @@ def test_a_proxy_from_the_environment_binds_commands_until_a_start_works_without
     assert commands_proxy() is None
 
 
+def test_on_a_full_disk_a_gateway_starts_behind_a_new_proxy_and_its_commands_refuse(monkeypatch):
+    prepare("gateway", "--join", LINK)
+    monkeypatch.setenv("ALL_PROXY", "socks5://127.0.0.1:9")
+    monkeypatch.setattr(files, "sync_file", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+    (folder := prepare("gateway")).save_changes()
+    with pytest.raises(SetupError, match="start the gateway again"):
+        Folder(folder.path).proxy  # noqa: B018
+
+
 def test_a_recoverys_link_is_not_downloaded_past_the_gateways_proxy(home, dialled):
     prepare("gateway", "--join", LINK, "--proxy", "socks5://127.0.0.1:9")
     with pytest.raises(SetupError, match="can't go through your proxy"):

@@ -182,6 +182,15 @@ def test_without_any_entry_for_a_week_it_serves_again_by_itself():
     assert not club.serves().crossings()
 
 
+def test_so_it_does_for_a_user_who_asks_once_a_day():
+    club = Club().start()
+    club.block(*club.entries.kept).idle(HOUR, HOUR)
+    for days in 8, 1:
+        club.idle(days * DAY, awake=1).refusal()
+        club.world.run(75)
+    assert not club.serves().crossings()
+
+
 def test_so_it_does_after_a_crash_though_no_lease_dates_its_readers():
     club = Club().start()
     club.block(*club.entries.kept).network.restart(club.name)
@@ -250,6 +259,15 @@ def test_hosts_that_return_from_a_holiday_read_again():
     away = [host for host in club.network.hosts if club.operator(host) in owners]
     club.send_away(away).wait(8 * DAY).block(*club.network.relays).block()
     assert len(club.bring_back(away).serves().entries.barred) == 2
+
+
+@pytest.mark.parametrize("full_disk", [False, True])
+def test_among_five_a_reader_on_holiday_costs_no_juror_afterwards(full_disk):
+    club = Club(people=5, epoch_seconds=30.0).start()
+    before, club.machine.store.full = club.entries.barred, full_disk
+    away = [[host for host in club.network.hosts if club.operator(host) not in before][0]]
+    assert len(club.send_away(away).wait(HOUR).wait(8 * DAY).bring_back(away).entries.barred) == 2
+    club.serves()
 
 
 def test_on_a_full_disk_hosts_that_were_away_read_again():

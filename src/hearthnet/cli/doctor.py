@@ -35,7 +35,7 @@ _WANTED_DISK_BYTES = 200 << 20
 # A head reaches this machine up to about a second after it was stamped.
 _TRAVEL_SECONDS = 1.0
 _UNTESTED = """\
-  skip  its address: relays would learn what another node's `proxy` or `entries` hides
+  skip  its address: relays would learn what the gateway or host beside it hides
         The relay tests it when it starts."""
 
 
@@ -127,7 +127,7 @@ def _process(folder: Folder, problems: list[Problem]) -> str:
 
 async def _network(report: _Report, visitor: Visit) -> list[Problem]:
     folder, config, roster = visitor.folder, visitor.folder.config, visitor.ledger.roster
-    if isinstance(config, RelayConfig) and folder.hidden_by:
+    if isinstance(config, RelayConfig) and (folder.hidden_by or folder.sides_in):
         print(_UNTESTED)
     elif isinstance(config, RelayConfig):
         reach, message = await check_reach(visitor, config, listening=bool(folder.lock.holder()))

@@ -16,7 +16,7 @@ GRACE_SECONDS = 600
 TESTED_SECONDS = 7 * 86_400
 # How long an entry must fail anew before it is given up: with a lease, and while our own line may be down.
 RETRY_SECONDS = {True: 20.0, False: 60.0}
-# In that second case the user must also go on asking for this long. One who just finds the line down doesn't.
+# In that second case the user must also ask twice, at least this far apart. Once may just find the line down.
 ASKING_SECONDS = 30.0
 
 SENT_BACK, DOUBTED = b"gateway/silent entries", b"gateway/doubted entries"
@@ -35,6 +35,8 @@ class Silence:
         self._since_by_ledger = self.since | self._load(_SINCE_BY_LEDGER)
         self._retried: dict[bytes, float] = {}
         """Since when those that are overdue have failed again, by the timer."""
+        self._missed: dict[bytes, float] = {}
+        """When the user first asked in vain for each of those. Sleeps in between don't matter."""
         self._spell: object = None
         self.given_up: set[bytes] = set()
         """The operators whose places are free."""
@@ -73,11 +75,13 @@ class Silence:
         """
         now, needed, overdue = self._dates.now(), self._needed_at(), self.overdue()
         before, self._spell = self._retried if self._spell == (woke, leased) else {}, (woke, leased)
-        self._retried = {
-            each: before.get(each, now) for each in silent & overdue if now < needed + GRACE_SECONDS
-        }
-        latest = min(now - RETRY_SECONDS[leased], inf if leased else needed - ASKING_SECONDS)
-        failed = {each for each, since in self._retried.items() if since <= latest}
+        self._retried = {each: before.get(each, now) for each in silent & overdue}
+        self._missed = {each: at for each, at in self._missed.items() if each in overdue}
+        failed = set[bytes]()
+        for each, since in self._retried.items() if now < needed + GRACE_SECONDS else ():
+            asked_again = needed >= self._missed.setdefault(each, needed) + ASKING_SECONDS
+            if now >= since + RETRY_SECONDS[leased] and (leased or asked_again):
+                failed.add(each)
         # Guard: test_a_line_that_is_down_before_and_after_a_holiday_costs_no_entry
         # Without it: self.given_up = overdue
         self.given_up = overdue - (dialled - self.given_up - failed)

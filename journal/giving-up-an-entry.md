@@ -17,9 +17,10 @@ with no sleep in between: for 20 s under a lease, and otherwise for a minute. No
 | One fresh failure, whoever asks | A desktop whose line is down for sixteen days fails afresh all the time, and bars a host a week (argued) |
 | A minute's failure, and one query | Our first build. A laptop that wakes without a network, and is asked once, gave up its entries in 3 of 8 stories. Two of them then refused tool calls |
 | Ten minutes' failure | It would spare more laptops, but a user who is really stranded would have to ask for as long (argued) |
-| **A minute's failure, through which the user asks for 30 s** | Chosen. See the stories below |
+| A minute's failure, through which the user asks for 30 s | Our second. A tester, a model, showed that it [stranded a light user for good](bugs/three-gaps-in-the-fixes-to-the-sides.md) |
+| **A minute's failure, and two queries in vain, 30 s or more apart** | Chosen. A sleep may come between them |
 
-**What is left.** A gateway whose line was down a week ago, is down again, and is asked for a minute, sees just what one sees whose entries are gone: no answer from anyone whom it may dial. It must treat both alike.
+**What is left.** A gateway whose line was down a week ago, is down again, and is asked twice, sees just what one sees whose entries are gone: no answer from anyone whom it may dial. It must treat both alike.
 If it dials no successor, the second is stranded for good. If it does, the first has spent a juror for a week. We chose the week.
 
 ## Entries that have moved
@@ -47,5 +48,6 @@ A relay whose operator has no host costs no juror, so it was a free spare. But a
 `tests/overlay/stories/year.py` draws sleeps, dead lines, full disks, wrong dates, holidays, moved relays, lost entries and restarts, among five to thirty people, some with two relays.
 After each, everyone returns, and a minute later a plain query, a checked one and a tool call must be served. The onlooker still watches the sides.
 
-Our first build failed two of the first eight stories, as above. After that change, the four that we ran again or anew had no refusal and no crossing, in 210 days. A story of six steps takes a minute of CPU, so CI tells four short ones.
+Our first build failed two of the first eight stories, as above. After that change, the four that we ran again or anew had no refusal and no crossing, in 210 days. Six more found two faults among five people. While a reader was on holiday, its relay seemed a free second entry. And on a full disk, weeks went on ending in memory.
+The presumption now covers a new second entry, and no week ends while a write is stuck. A story of six steps takes a minute of CPU, so CI tells four short ones.
 For more, run `python -m tests.overlay.stories year FIRST LAST`.

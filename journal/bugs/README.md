@@ -115,6 +115,7 @@ for another bug.
 
 ## Fixed
 
+- [Three gaps in the fixes to the sides](three-gaps-in-the-fixes-to-the-sides.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)
 - [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)
 - [A printed form's ticks were lost with no mark](pdf_drawn_ticks_are_lost_without_a_mark.md)

@@ -10,6 +10,6 @@ Script: `offline_gateway_gives_up_entries_that_work`. Found by an independent te
 
 **Fix.** An entry goes [only on a fresh failure](../giving-up-an-entry.md), while the user is asking, and is tried for as long as its successor doesn't answer.
 
-**What is left.** A line that is down for over a week, and whose user then goes on asking, looks like entries that are gone. That page has the argument.
+**What is left.** A line that is down for over a week, and whose user then asks twice, looks like entries that are gone. That page has the argument.
 
 **Tests.** `test_a_line_that_is_down_before_and_after_a_holiday_costs_no_entry` and `test_an_entry_that_was_given_up_is_kept_if_it_answers_before_its_successor`.

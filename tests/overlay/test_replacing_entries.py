@@ -265,7 +265,7 @@ def test_hosts_that_return_from_a_holiday_read_again():
 def test_among_five_a_reader_on_holiday_costs_no_juror_afterwards(full_disk):
     club = Club(people=5, epoch_seconds=30.0).start()
     before, club.machine.store.full = club.entries.barred, full_disk
-    away = [[host for host in club.network.hosts if club.operator(host) not in before][0]]
+    away = [host for host in club.network.hosts if club.operator(host) not in before][:1]
     assert len(club.send_away(away).wait(HOUR).wait(8 * DAY).bring_back(away).entries.barred) == 2
     club.serves()
 

@@ -35,6 +35,8 @@ The test allows 1 s. So four of these five failures were the recorder's: it is o
 **Fix.** The recorder asks the kernel when a reply's last byte came, as the gateway does for requests. That can never be earlier than the ending's arrival, but for a clock's tick, and no limit, load or seed changed.
 In a third run, the record agreed with the capture within 0.01 s for all six late queries.
 
+A second reader, a model, found that this could hide one late ending: a whole reply was dated by its last data, though the empty chunk that ends it might come seconds later. It is now dated again at the body's end.
+
 ## What is left
 
 Those six were really late, by 0.8 to 2.1 s, with deadlines of 0.16 to 1.6 s. A refusal takes a gateway about seven turns of its loop, and the machine stood still for up to half a second between any two. The gateway ends queries early when its loop is slow,

@@ -93,9 +93,11 @@ def test_a_recorder_that_reads_late_dates_a_reply_when_it_came_and_never_sooner(
     def serve(server):
         with server.accept()[0] as connection:
             connection.recv(65536)
+            head = b"HTTP/1.1 504 Late\r\nTransfer-Encoding: chunked\r\n\r\n"
+            connection.sendall(b"%s%x\r\n%s\r\n" % (head, len(body), body))
             time.sleep(0.2)
             sent.append(time.monotonic())
-            connection.sendall(b"HTTP/1.1 504 Late\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+            connection.sendall(b"0\r\n\r\n")
             sent.append(time.monotonic())
             replied.set()
             while connection.recv(65536):

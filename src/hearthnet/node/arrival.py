@@ -59,6 +59,6 @@ def seconds_since_last_byte(connection: socket.socket | None) -> float:
     try:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         milliseconds: int = _TCP_INFO.unpack(info)[0]
-    except (OSError, struct.error):  # The client has left, or an emulated kernel gives only the first fields.
+    except (OSError, ValueError, struct.error):  # It is closed, or an emulated kernel gives only some fields.
         return 0.0
     return milliseconds / 1000

@@ -86,6 +86,11 @@ class DatedResponse(aiohttp.ClientResponse):
         return seconds_since_last_byte(self._socket)
 
 
+def _date(reply: aiohttp.ClientResponse, listener: Asker) -> None:
+    if isinstance(reply, DatedResponse):
+        listener.on_read(reply.unread_seconds())
+
+
 class HttpGateway:
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session = session
@@ -116,9 +121,9 @@ class HttpGateway:
             async with self._session.post(self._url, data=upload(), headers=headers) as reply:
                 reader.status = reply.status
                 async for data in reply.content.iter_any():
-                    if isinstance(reply, DatedResponse):
-                        listener.on_read(reply.unread_seconds())
+                    _date(reply, listener)
                     reader.feed(data)
+                _date(reply, listener)  # A body's last chunk has no data, and may come much later.
         except (aiohttp.ClientError, OSError):
             dropped = True
         except asyncio.CancelledError:

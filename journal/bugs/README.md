@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A flood of the largest requests still slows other programs](a-flood-of-large-requests-still-slows-others.md)
 - [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)

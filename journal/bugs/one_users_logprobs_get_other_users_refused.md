@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Entries limit an address by its shares, so all of its wide answers were let in. The full relays then refused everyone's new paths.
 
-**Fix.** The gateway [limits the width of its open answers](../room-on-the-way-back.md), and so backs off before relays refuse anyone.
+**Fix.** The gateway [limits the width of its open answers](../room-on-the-way-back.md), and so backs off before relays refuse anyone. The batch now completes in 180 s, with no host blamed, and so do all 180 of the light user's queries.
 
 **Cost.** A modified gateway can still fill relays, as it [can hosts](modified_gateway_starves_light_ones.md).
 

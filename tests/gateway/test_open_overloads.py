@@ -11,7 +11,7 @@ from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Shard
 from hearthnet.models.standin import STANDIN
 from hearthnet.routing import core
-from tests.gateway.rig import tool_request, town
+from tests.gateway.rig import request, tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
 
 
@@ -112,3 +112,16 @@ def test_five_hosts_keep_up_with_as_many_tool_calls_as_when_two_jurors_were_enou
     capacity = sum(host.engine.speed for host in network.hosts.values()) / (3 * 2020)
     network.finish(*(calls := load(network, 0.9 * capacity, 40, documents(8000, 20, tool_request))))
     assert not refused(calls, "jurors_full") and took(calls)[-1] < 12
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Programs don't take turns at the entries' limit"
+)
+def test_a_question_passes_other_programs_that_use_up_the_entries_limit():
+    network, text = town(hosts=8, relays=5, profile="instant", entry_rate=5.0), "A word. " * 3500
+    for n in range(200):
+        network.ask(request(f"{n} {text}", n, max_tokens=3), Options(deadline=60, client=f"batch {n % 3}"))
+    network.world.run(5)
+    questions = [network.ask(request(seed=n, max_tokens=3), Options(client="person")) for n in range(3)]
+    network.finish(*questions)
+    assert max(each.ended - each.asked for each in questions) < 1

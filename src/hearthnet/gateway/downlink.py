@@ -21,12 +21,12 @@ FIRST_LIMIT, LEAST_LIMIT = 2000, 500
 # An answer that is shorter than this is over within a second, and counts in part.
 BRIEF_TOKENS = 40
 TICK_SECONDS = 0.25
-# Relays begin to refuse everyone's prompts at about twice this queue. A long way, as through Tor, is
+# A relay refuses some of everyone's prompts a little past this queue. A long way, as through Tor, is
 # uneven too, so its round trip is added.
-QUEUED_SECONDS = 0.12
+QUEUED_SECONDS = 0.2
 # The limit's factors. It rises at each tick until the first cut, and from then on only after each wait.
-QUICK_GAIN, SLOW_GAIN, CUT = 1.1, 1.05, 0.85
-RISE_SECONDS = 2.0
+QUICK_GAIN, SLOW_GAIN, CUT = 1.1, 1.05, 0.9
+RISE_SECONDS = 1.5
 
 
 class Stream(Protocol):

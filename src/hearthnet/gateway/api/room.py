@@ -105,9 +105,9 @@ class Room:
                 asyncio.get_running_loop().call_later(1, give_back)  # By then its queries have gone too.
 
     def _admit(self) -> None:
-        heaviest = (
-            max(each.size for each in self._programs.values()) if self._waiting and self._programs else 0
-        )
+        if not self._waiting:
+            return
+        heaviest = max((each.size for each in self._programs.values()), default=0)
         for program in sorted(self._waiting, key=lambda each: each.size):
             while program.waiting:
                 hold, size = next(iter(program.waiting.items()))

@@ -10,7 +10,6 @@ for another bug.
 
 - [A flood of the largest requests still slows other programs](a-flood-of-large-requests-still-slows-others.md)
 - [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
-- [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)
 - [After a switch, a new node starts as the old release](new_node_starts_as_the_old_release.md)
 - [One slow downlink has a shared system prompt refused](one-slow-host-has-a-shared-prompt-refused.md)
@@ -39,6 +38,7 @@ for another bug.
 
 ## Partly fixed
 
+- [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [Some damaged PDFs were read as other text](damaged-pdfs-are-read-as-other-text.md)
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
@@ -116,6 +116,7 @@ for another bug.
 
 ## Fixed
 
+- [A missing folder or a huge number ended in a traceback](odd-arguments-end-in-tracebacks.md)
 - [Three gaps in the fixes to the sides](three-gaps-in-the-fixes-to-the-sides.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)
 - [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)

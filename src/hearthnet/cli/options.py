@@ -19,6 +19,8 @@ from hearthnet.node.files import exists, read_json
 from hearthnet.node.folder import Folder
 
 LISTED_ROLES = ("relay", "host")
+# Messages hold integers of 64 bits.
+_TOO_LARGE = 2**63
 
 
 def path(text: str) -> Path:
@@ -83,6 +85,8 @@ def operator_folder(chosen: Path | None) -> Folder:
 def count(text: str) -> int:
     if not (text.isascii() and text.isdigit()):
         raise argparse.ArgumentTypeError(f"{text!r} is not a whole number of 0 or more")
+    if int(text) >= _TOO_LARGE:
+        raise argparse.ArgumentTypeError(f"{text} is too large")
     return int(text)
 
 
@@ -139,9 +143,13 @@ def parameters(assignments: list[tuple[str, Any]]) -> Parameters:
         if key not in Parameters.__struct_fields__:
             raise SetupError(f"--set {key}: the parameters are {', '.join(Parameters.__struct_fields__)}")
     try:
-        return msgspec.convert(dict(assignments), Parameters, strict=False)
+        given = msgspec.convert(dict(assignments), Parameters, strict=False)
     except msgspec.ValidationError as error:
         raise SetupError(f"--set: {str(error).replace('`$.', '`')}") from error
+    for key, value in msgspec.structs.asdict(given).items():
+        if isinstance(value, int) and abs(value) >= _TOO_LARGE:
+            raise SetupError(f"--set {key}: {value} is out of range")
+    return given
 
 
 def model(name: str) -> Model:

@@ -26,6 +26,8 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if not shutil.which(program := os.path.abspath(args.program)):
         raise SetupError(f"{program} is no program; give the path of the new release's `hearthnet` command")
+    if args.dir and not exists(args.dir):
+        raise SetupError(f"{args.dir} does not exist; give a node's folder with --dir")
     found = options.folders(args.dir)
     folders = [folder for folder in found if exists(folder.genesis_path)] or found
     for folder in found:

@@ -17,6 +17,8 @@ let awaited = recall("chat");
 let offered = null;
 let doomed = null;
 let running = null;
+// The files that are being read for the message of the chat that is shown.
+const awaitedFiles = new Set();
 let restored = false;
 let followingEnd = true;
 // Some browsers break off an answer's stream as soon as the page is asked to go. A user who is asked first may stay.
@@ -96,7 +98,10 @@ function showChat(next) {
 
 function open(next) {
   const left = chat;
-  if (next !== left) running?.abort();
+  if (next !== left) {
+    running?.abort();
+    awaitedFiles.clear();
+  }
   awaited = null;
   remember("chat", next.name);
   tell("");
@@ -194,26 +199,32 @@ async function followProgress(turn, tag) {
 // A file's text goes into the message, where the user sees all that will be sent.
 async function attach(file) {
   tell(`Reading ${file.name}…`);
+  awaitedFiles.add(file);
   try {
-    const bytes = await file.arrayBuffer();
     const isPdf = (await file.slice(0, 5).text()) === "%PDF-";
+    const bytes = await (isPdf ? file : file.slice(0, LONGEST_PROMPT + 1)).arrayBuffer();
     const text = isPdf ? (await (await call("hearthnet/text", { method: "POST", body: bytes })).json()).text : plainText(bytes);
+    if (!awaitedFiles.has(file)) throw new Error("Another chat was opened while it was read.");
     $("prompt").value = `${file.name}\n${text}\n\n${$("prompt").value}`;
     changed();
     tell("");
   } catch (error) {
     tell(`${file.name} was not attached. ${error.message}`);
   }
+  awaitedFiles.delete(file);
   $("prompt").focus();
 }
 
 function plainText(bytes) {
-  if (bytes.byteLength > LONGEST_PROMPT) throw new Error("It is no PDF, and is longer than a prompt may be.");
+  const tooLong = bytes.byteLength > LONGEST_PROMPT;
   try {
-    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+    // The start of a longer file may end within a character.
+    const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes, { stream: tooLong });
+    if (!tooLong) return text;
   } catch {
     throw new Error("It is neither a PDF nor text in UTF-8.");
   }
+  throw new Error("It is no PDF, and is longer than a prompt may be.");
 }
 
 async function answer(turn, refresh) {
@@ -339,7 +350,8 @@ export function startChat(refresh) {
   $("composer").addEventListener("submit", (event) => {
     event.preventDefault();
     $("prompt").focus();
-    ask($("prompt").value);
+    if (awaitedFiles.size) tell("A file is still being read. Send your message once its text is in it.");
+    else ask($("prompt").value);
   });
   sendOnEnter($("prompt"));
   $("attach").addEventListener("click", () => $("file").click());

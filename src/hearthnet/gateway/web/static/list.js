@@ -17,7 +17,8 @@ function row(chat, open, doomed) {
   const opener = button("open", `open ${name}`, make("span", "title", titleOf(chat)), facts);
   if (chat === open) opener.setAttribute("aria-current", "true");
   const deleter = button("link delete", `delete ${name}`, chat === doomed ? "Delete for good?" : "Delete");
-  return make("li", "", opener, ...(refusal ? [badge("bad", "not kept")] : []), deleter);
+  const disproved = turns.at(-1)?.state === "disproved" ? [badge("bad", "answer found wrong")] : [];
+  return make("li", "", opener, ...disproved, ...(refusal ? [badge("bad", "not kept")] : []), deleter);
 }
 
 // `doomed` is the chat whose Delete has been pressed once.

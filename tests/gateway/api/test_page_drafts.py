@@ -1,4 +1,4 @@
-"""What the chat page still loses, or says falsely."""
+"""What the chat page does with attachments, drafts and its list of chats."""
 
 import threading
 
@@ -9,7 +9,9 @@ from hearthnet.gateway.outcome import AuditState
 from tests.gateway.api.front import complete
 from tests.gateway.api.test_page import ask, page, visit  # noqa: F401
 
-pytestmark = [pytest.mark.real, pytest.mark.xfail(strict=True, raises=AssertionError)]
+pytestmark = pytest.mark.real
+
+open_bug = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 @pytest.fixture
@@ -52,15 +54,21 @@ def test_an_attachment_stays_out_of_a_chat_that_was_opened_while_it_was_read(tab
     tab.locator("#chats .open").filter(has_text="First").click()
     finish()
     assert "The figures" not in tab.input_value("#prompt")
+    assert "report.pdf was not attached" in tab.inner_text("#notice")
 
 
-def test_no_question_is_sent_without_the_attachment_that_is_being_read(tab):
+def test_no_question_is_sent_without_the_attachment_that_is_being_read(tab, front):
     tab.fill("#prompt", "Sum it up.")
-    begin_reading(tab)
+    finish = begin_reading(tab)
     tab.press("#prompt", "Enter")
     assert not tab.locator("#turns > li").count()
+    finish()
+    tab.press("#prompt", "Enter")
+    expect(tab.locator("#turns > li")).to_have_class("complete")
+    assert sent_last(front) == "report.pdf\nThe figures\n\nSum it up."
 
 
+@open_bug
 def test_an_attachment_outlasts_its_stopped_answer(tab, front):
     front.play("endless", threading.Event())
     attach(tab, "notes.txt", b"The figures")
@@ -73,6 +81,7 @@ def test_an_attachment_outlasts_its_stopped_answer(tab, front):
     assert "The figures" in sent_last(front)
 
 
+@open_bug
 def test_new_chat_leaves_a_draft_in_its_chat(tab):
     expect(ask(tab, "First")).to_have_class("complete")
     tab.fill("#prompt", "half a thought")
@@ -82,6 +91,7 @@ def test_new_chat_leaves_a_draft_in_its_chat(tab):
     assert tab.input_value("#prompt") == "half a thought"
 
 
+@open_bug
 def test_a_very_long_draft_is_kept_whole_or_the_page_says_that_it_is_not(tab):
     paste = """(box) => {
         box.hidden = true;  // Laying it out would take seconds.
@@ -98,6 +108,8 @@ def test_a_large_photo_is_not_called_a_long_prompt(tab):
     attach(tab, "photo.jpg", b"\xff\xd8\xff" * 400_000)
     expect(tab.locator("#notice")).to_contain_text("was not attached")
     assert "longer than a prompt" not in tab.inner_text("#notice")
+    attach(tab, "long.txt", "ø".encode() * 600_000)
+    expect(tab.locator("#notice")).to_contain_text("longer than a prompt")
 
 
 def test_the_list_of_chats_shows_no_disproved_answer_unmarked(tab, front):

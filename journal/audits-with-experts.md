@@ -67,8 +67,23 @@ With experts, the three tokens are now a gross slip: a rationed suspension for a
 A user's answer still drops its host for an exact error, such as a false text, or a gross one in most of 24 different tokens, which no search moves.
 The next host still calls such tokens wrong when it is asked to continue them. This was tested on a tiny model with planted margins, and Granite was not run again.
 
+## Seven of eight experts
+
+We tried again for 0.8.0, and failed. The idea was that rounding tips only some tokens, while a missing expert shifts them all. So an answer's quietest tokens might tell the two apart where its median doesn't.
+
+We converted the model anew at Q4_K_M, and had it write 256 honest answers of up to 48 tokens and 256 with seven experts, across the four pairs of CPU and imitated GPU. These are the spreads of those with 24 different unsteered tokens:
+
+| | Answers | Lowest tenth: least, typical and worst | Median: least, typical and worst |
+|---|---|---|---|
+| Honest | 218 | 0.00, 0.16, 0.25 | 0.08, 0.22, 0.35 |
+| Seven experts | 216 | 0.18, 0.31, 0.49 | 0.30, 0.44, 0.69 |
+
+The lowest tenth does no better than the median. A limit at the worst honest answer would catch 189 of the 216. With the room of 1.5 that every tolerance has, it catches 19, and with the 2 of a drift's limit, none.
+Pooling many answers wouldn't help either. The cheat has twice the usual noise, and so has an honest machine that only just passes the self-test. A rule that suspends one suspends the other.
+It would take a stricter self-test, and so measurements on real GPUs first.
+
 ## What is left
 
 - A record from before 0.7.0 keeps its wide limits.
-- Seven of eight experts mostly passed in the study, and we didn't try them again.
+- Seven of eight experts [mostly pass](#seven-of-eight-experts).
 - The searches were short, on one model, and changed only a text's end. The longest was still climbing. None sought a quiet fingerprint.

@@ -63,8 +63,6 @@ Of 24 requests that tempt it to add a key, 22 fitted under 0.7.0, 15 with that d
 | Double a lone backslash | `C:\new\main` has an escape and a lone one, and the first may have been shown |
 | Fail where the mask denies a likely token | [Tried before](masks.md#what-to-mask). It needs a new signed fact and a tolerance |
 
-A text whose unescaped quote leaves well-formed JSON, as in `"a", "b"`, can't be told from that JSON by anyone.
-
 ## Forms without escapes
 
 Qwen3-Coder, Qwen3.5 and GLM write a text argument bare. No parser can be right about that, and three bugs came of trying.
@@ -86,6 +84,46 @@ We counted such beginnings in 12 other cases:
 | That, and the first keys by name | 0 |
 
 The last is now added wherever the mask couldn't prevent a copy.
+
+## Fresh prompts
+
+`experiments/real_models/masks.py` has the set `meant`: 20 ordinary requests, written before any model had run under these rules. Each was asked as JSON, as a required call and as an optional one, once, with seed 700 and no retry.
+Each cell is right / misfit / **wrong**.
+
+| | JSON | Required call | Optional call |
+|---|---|---|---|
+| Granite 3.3 2B, 0.7.0 | 20 / 0 / 0 | 20 / 0 / 0 | 15 / 5 / 0 |
+| Now | 20 / 0 / 0 | 20 / 0 / 0 | 15 / 5 / 0 |
+| SmolLM3-3B, 0.7.0 | 9 / 10 / **1** | 19 / 1 / 0 | 19 / 1 / 0 |
+| Now | 18 / 1 / **1** | 19 / 1 / 0 | 19 / 1 / 0 |
+
+All of SmolLM3's gain is from the prompt's new sentence. Without it, the counts were those of 0.7.0. This set showed that fault, though the sentence was chosen on another.
+The wrong answer is the model's own: it converted an amount that it should have copied. Granite's five are calls in tags of its own invention, which are shown as text, as before.
+The set is small, and these models seldom slip in it. SmolLM2-135M does. Of the 120 requests of the set `last`, it got 8 right and 28 wrong under 0.7.0, and 9 and 15 now, before the new sentence.
+
+On SmolLM3, each of six budgets of 12 to 50 tokens was followed by an answer to the question.
+
+## Audits
+
+A juror read each of those answers, with ten more for each model that quote tags or spend a budget, and 260 of SmolLM2-135M's, of which most misfit. All 400 passed. Host and juror were one CPU, with passes of different sizes.
+Transcripts name their rules, and `test_no_answer_that_was_signed_under_the_last_releases_rules_convicts` shows that 0.7.0's convict no one.
+
+## What it costs
+
+A mask that allows more has more tokens to try. With SmolLM3's vocabulary, in CPU time on a busy machine:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| A token's mask, with 1, 128 and 500 tools | 145, 251 and 542 µs | 305, 640 and 1,536 µs |
+| The same, in a list of numbers | 39 µs | 289 µs |
+| Compiling 500 tools, in two runs | 822 and 863 ms | 875 and 889 ms |
+| Rendering a token of prose, and of required JSON | 0.6 and 0.8 µs | 1.3 and 7 µs |
+
+## What is left
+
+- [A quote before a comma](bugs/a-quote-before-a-comma-ends-a-text.md) can still end a text.
+- What is valid JSON is taken as the model wrote it. So `[1,250]` is two numbers. And the integer 02134 is 2134, so a postcode needs a string.
+- Asked for an example of a call, both models wrote a real one, in their own marks. Nothing tells that from a call.
 
 ## What a tester broke
 

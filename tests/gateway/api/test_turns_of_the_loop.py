@@ -8,10 +8,12 @@ import random
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
+from http.client import IncompleteRead
 
 import pytest
 
 from hearthnet.gateway import holdback
+from hearthnet.gateway.outcome import State
 from hearthnet.lab.bench.workload import prose
 from hearthnet.models.request import MAX_MESSAGES, MAX_TOOLS
 from tests.gateway.api import test_endings
@@ -54,11 +56,11 @@ LARGEST = {
         CHAT,
         {"messages": said("Hi"), "tools": [tool("a", x=[nested(57)] * 4000)]},
     ),
-    "logprobs of a chat": lambda draw: (CHAT, {"messages": said("Hi"), "n": 3} | ODDS),
+    "logprobs of a chat": lambda draw: (CHAT, {"messages": said("Hi"), "n": 8} | ODDS),
     "logprobs at the end of a stream": lambda draw: (
         "/v1/responses",
         {"input": "Hi", "include": ["message.output_text.logprobs"], "top_logprobs": 20, "stream": True}
-        | {"max_tokens": None, "max_output_tokens": 1200},
+        | {"max_tokens": None, "max_output_tokens": 8000},
     ),
     "tokens to count": lambda draw: ("/v1/messages/count_tokens", {"messages": said(*["ok"] * 32_767)}),
 }
@@ -118,7 +120,7 @@ def test_the_largest_input_of_each_kind_is_served_in_short_turns(front, monkeypa
     with ThreadPoolExecutor() as pool:
         asking = pool.submit(ask)
         while not asking.done():
-            if any(not each.ended and each.state.name != "COMPLETED" for each in scene.queries):
+            if any(not each.ended and each.state is not State.COMPLETED for each in scene.queries):
                 scene.do(lambda: meter.step(0.25))
             else:
                 wait([asking], 0.01)
@@ -135,3 +137,23 @@ def test_no_search_of_a_continued_text_keeps_the_interpreter_from_the_loop(monke
     )
     assert not holdback.Holdback(table(random.Random(1), 100_000)).holding
     assert max(map(len, windows)) < 5000
+
+
+@pytest.mark.parametrize("banned", [False, True])
+def test_a_reply_that_is_sent_in_pieces_is_whole_or_else_broken_off(front, banned):
+    scene = test_endings.Scene(front)
+    scene.send(count=8, messages=said("Hi"), n=8, **ODDS | {"max_tokens": 800})
+    for query in scene.queries:
+        scene.until(State.COMPLETED, query)
+    reply = scene.link.getresponse()
+    assert reply.chunked
+    if banned:  # The sockets hold less than the reply, so it is still being sent.
+        scene.ban()
+        with pytest.raises((ConnectionError, IncompleteRead)):
+            reply.read()
+    else:
+        for choice in json.load(reply)["choices"]:
+            tokens = choice["logprobs"]["content"]
+            assert b"".join(bytes(each["bytes"]) for each in tokens).decode() == choice["message"]["content"]
+            assert len(tokens) == 800
+    scene.link.close()

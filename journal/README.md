@@ -22,7 +22,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The formats of 0.6](formats-of-0-6.md) | What the fixes after 0.5.0 change on the wire and on disk |
 | [The formats of 0.7](formats-of-0-7.md) | What 0.7.0 changes on the wire and on disk |
 | [The formats of 0.8](formats-of-0-8.md) | What the fixes after 0.7.0 change on the wire and on disk |
-| [Forks and lost verdicts](forks-and-lost-verdicts.md) | For each that is left, two worlds that no node can tell apart |
+| [Forks and lost verdicts](forks-and-lost-verdicts.md) | For most that are left, two worlds that no node can tell apart, and five fixes still to try |
 | [Upgrades by vote](upgrades-by-vote.md) | An epoch's last block removes the nodes that aren't ready, and the rest hand their processes to the new release |
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |

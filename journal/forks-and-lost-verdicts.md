@@ -1,7 +1,7 @@
-# Forks and lost verdicts that no rule can prevent
+# Forks and lost verdicts that are left
 
 **Problem.** The threat model lists ways to fork the ledger or to lose a verdict. Each breaks promise 3, and may stay only with a failed attempt or a proof. Several had neither, or had it spread over many pages.
-So we went through them all. Two could be fixed: [a postdated recovery](bugs/a-postdated-recovery-forked-a-ledger.md), and [a recovery after a missed switch](bugs/founders-who-missed-a-switch-forked-the-ledger.md). This page has the rest.
+So we went through them all. Two could be fixed: [a postdated recovery](bugs/a-postdated-recovery-forked-a-ledger.md), and [a recovery after a missed switch](bugs/founders-who-missed-a-switch-forked-the-ledger.md). This page has the rest. [A second reader](#a-second-reading) found that five of its arguments leave a fix to try.
 
 **The form of each proof** is two worlds in which the deciding nodes hold the same disks and get the same messages. In the first, the product must go on. So it goes on in the second too.
 Each therefore rests on one of these demands, and giving that up is the only cure:
@@ -69,8 +69,25 @@ That is a choice between a halt and a loss, and [it went as far towards the halt
 
 **11. Old keys show a returning node a false history.** It is one that could have been true, and by E the node must believe that one. [The bug's page](bugs/old-keys-show-a-false-history.md) has the proof, and why keys that evolve don't help.
 
-**12. One founder's tree has a third of the seats, or two thirds.** In the first world a founder has brought in over 70% of the relays, and is many honest people, while the others all collude. They are under 30%, and the draw must keep
+**12. One founder's tree has a third of the seats, or two thirds.** In the first world a founder has brought in over 70% of the relays, and is many honest people, while all colluders are among the others. Those are under 30%, and the draw must keep
 their share of the peak, 15%, under a third of the seats. So the committee needs over 45% of all relays, and over a third of those are the tree's. In the second world the tree is one person. The roster is the same.
 [Repeating the small trees' seats](seats-by-tree.md) was built, and [taken out](single-seats.md) because it gave colluders a third.
 
 **13. Beyond the assumptions,** a third of the seats can fork any ledger that goes on without a third. That is the bound of Dwork, Lynch and Stockmeyer for networks whose delays have no known limit.
+
+## A second reading
+
+A model that wrote none of this checked each argument, by reading. Given A to E, which are our own choices, it found that 1, 2, 4, 5, 6, 7, 11 and 13 hold. So do the first paragraph of 3, and 9 where the relays don't know the signers.
+It noted that 4 doesn't weigh a recovery that seats new relays, which would be a feature.
+
+**These five don't hold, and are open bugs.** None of the fixes has been built.
+
+| | Where the argument fails | The fix to try |
+|---|---|---|
+| 3, beyond a lost change of committee | It is not like 9. A host that followed the chain has checked every lost hand-over. It lacks the proof only because it keeps digests, and not keys | Hosts keep the keys of recent committees, and one chain that can be checked binds the caretakers |
+| 8 | It doesn't reduce to 6. That takes over two fifths of the peak, while this asks no witness, and serves with fewer: 31 of 100 | A seat that loses all its hosts' links at once asks witnesses, as after a pause |
+| 9, where the relays know the signers | The objection is only to retired relays' keys | While relays wait to resume, heed a head that over a third of their own newest committee signed. So many can halt the ledger anyway |
+| 10, where the committee hasn't changed | If a quorum of today's seats signed the head, the first world is outside the assumptions | Heed such a head from anyone, at any age |
+| 12 | It holds for a given roster, but nothing demands that such a roster be listed | Refuse the relay that would take a tree over 70%, unless the founders exempt it. That limits growth |
+
+It also found 3 understated. A recovery resumes once over two fifths of the hosts confirm it, or the number that was signed. So nearly three fifths may have seen the verdict, if they are off until then.

@@ -1,6 +1,6 @@
 # A recovery lost a ban that lay behind a change of committee
 
-Status: fixed
+Status: fixed, but for what is left below
 
 Script `recovery_loses_a_ban_behind_a_change_of_committee`. Found by an independent tester, a model.
 
@@ -18,7 +18,8 @@ If more hosts say so than may collude, the caretakers wait however many others c
 | Check the lost hand-overs one by one | That takes the lost committees' keys, and hosts keep only their digests |
 | Let one member's word bind | One colluder could stop a recovery after each signing |
 
-**What is left.** If at most 15% of the hosts saw the verdict, and all are off while the founders sign, the others can still confirm the recovery. The few could be colluders who made it up.
+**What is left.** If the hosts that saw the verdict are off while the founders sign, and at most 15% of the peak are back among them when enough others confirm the recovery, it still commits.
+A second reader showed that [hosts could keep what proves their word](../forks-and-lost-verdicts.md#a-second-reading).
 
 **Cost.** A testimony is about 80 bytes longer. Founders may have to sign again. Among six hosts or fewer, one liar can make them, until they forfeit the largest number.
 

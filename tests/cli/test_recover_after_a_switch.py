@@ -46,3 +46,5 @@ def test_no_option_overrules_more_relays_than_may_collude_that_name_a_later_rele
             person.run("recover", *step, *draft[-2:], status=1) for step in (["waive"], ["apply", path])
         ]
         assert all("later release" in each and "--gone" not in each for each in refusals)
+        assert all(node.id[:16] in each for node in switched for each in refusals)
+        assert not (tmp_path / "again.bin").exists()

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.cluster import Node
+from hearthnet.lab.ledgersim.cluster import Node, key_of
 from hearthnet.ledger.consensus.branches import contradicts
+from hearthnet.ledger.consensus.recovery import signed
 from hearthnet.ledger.follow.committee import recovery_statement
 from hearthnet.ledger.follow.messages import Branch
 from hearthnet.ledger.founders import Amendments
@@ -127,3 +128,22 @@ def test_the_signers_of_a_recovery_lose_their_say_at_the_next():
     assert contradicts(chain, rival)
     recover(rig, ours)
     assert not last_recovery(ours[0]).recovery.lists(rival.recovery) and not contradicts(chain, rival)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former founders' keys could forge either")
+def test_branches_that_have_replaced_their_founders_and_recovered_again_stop_when_they_meet():
+    fewest = bare_majority(Rig(7, followers=0))
+    rig, *sides = recovered_twice("level", fewest, fewest, snapshot_blocks=8)
+    for first, side in zip((0, 2), sides, strict=True):
+        for number in first, first + 1:
+            decree(rig.run(30), side[0], heir(number))
+        draft = drafted(rig, [node for node in rig.relays if node not in side], fewest["signers"] - 1)
+        for number in first, first + 1:
+            draft = signed(rig.genesis, draft, key_of("heir", number))
+        show(rig, draft, side)
+        rig.run(20)
+    if not all(leased(relays := [*sides[0], *sides[1]])):
+        pytest.fail("the branches don't both run")
+    rig.world.heal()
+    rig.run(60)
+    assert not all(leased(relays))

@@ -90,6 +90,14 @@ def test_caretakers_give_up_nothing_that_a_witness_has_shown_unless_it_is_forfei
     assert all(leased(rig.run(30).relays))
 
 
+def test_one_hosts_proof_of_a_verdict_holds_up_a_recovery_that_does_not_forfeit_it():
+    old = (rig := unrefereed()).disks()
+    make_a_verdict(rig.stop(rig.hosts[1:]), rig.hosts[:1])
+    show(rig, drafted(roll_back(rig.run(15), old, rig.hosts).run(30), []))
+    assert not any(leased(rig.run(30).relays))
+    assert all("--forfeit 1" in node.ledger.obstacle() for node in rig.relays)
+
+
 def test_relays_keep_a_witnesss_word_of_a_verdict_beyond_a_lost_hand_over_until_a_recovery():
     rig = rolled_back_over(lambda rig: hand_over(rig, rig.relays[0], 0), ban)
     stores = [node.machine.store for node in rig.relays]

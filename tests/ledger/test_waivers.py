@@ -157,15 +157,17 @@ def test_the_number_that_status_advises_comes_with_the_names_that_it_counts():
 
 
 @pytest.mark.parametrize("ahead", [0, 120])
-def test_a_drafters_fast_clock_lets_no_host_confirm_a_halt_that_it_saw_end(ahead):
+@pytest.mark.parametrize("bans", [True, False])
+def test_a_drafters_fast_clock_lets_no_host_confirm_a_halt_that_it_saw_end(ahead, bans):
     rig = network().start().run(12)
     rig.stop(rig.nodes).run(30).go(rig.relays[:3]).run(30)
     gone = rig.relays.pop()
     show(rig, drafted(rig, [gone], time=int(1000 * (rig.relays[0].machine.wall() + ahead))), rig.relays)
     old, halt = snapshots(rig), rig.relays[0].ledger.height
     given(rig.go(rig.hosts).world.run_until(lambda: all(leased(rig.relays)), ahead + 30))
-    make_a_verdict(rig.run(5), rig.hosts)
-    roll_back(rig.run(5), old, rig.hosts).run(180)
+    if bans:  # Without one, only the dates of their blocks show that the ledger went on.
+        make_a_verdict(rig.run(5), rig.hosts)
+    roll_back(rig.run(5 if bans else 15), old, rig.hosts).run(180)
     assert [node.ledger.height for node in rig.relays] == [halt] * 3
 
 

@@ -11,7 +11,8 @@ from tests.devnet import Devnet
 pytestmark = pytest.mark.real
 
 
-def test_a_checkpoint_brings_every_role_in_after_the_founders_addresses_are_gone(tmp_path):
+@pytest.mark.parametrize("short", [False, True])
+def test_a_checkpoint_brings_every_role_in_after_the_founders_addresses_are_gone(tmp_path, short):
     fast = ("--set", "block_seconds=0.5", "--set", "epoch_seconds=5")
     with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 6, *fast) as net:
         founding, heirs = net.relays, [net.add("relay") for _ in range(6)]
@@ -21,7 +22,8 @@ def test_a_checkpoint_brings_every_role_in_after_the_founders_addresses_are_gone
             net.leave(relay)
 
         user, volunteer, keeper = (Person(tmp_path / name, net) for name in ("user", "volunteer", "keeper"))
-        link = user.short_link(heir.dir)
+        printed = user.run("network", "share", "--dir", heir.dir).strip()
+        link = user.short_link(heir.dir) if short else printed
         with ThreadPoolExecutor(6) as founders:
             vote = ("network", "add-model", "standin-small", "--dir")
             said = "".join(founders.map(lambda host: user.run(*vote, host.dir), net.hosts))

@@ -189,6 +189,14 @@ def test_on_a_full_disk_a_gateway_starts_behind_a_new_proxy_and_its_commands_ref
         Folder(folder.path).proxy  # noqa: B018
 
 
+@pytest.mark.parametrize("exempt", ["127.0.0.1", GENESIS.founders[0].address or "127.0.0.1:2000"])
+def test_exempt_founders_take_a_hosts_commands_round_neither_the_proxy_nor_the_sides(monkeypatch, exempt):
+    monkeypatch.setenv("ALL_PROXY", "socks5://127.0.0.1:9")
+    monkeypatch.setenv("NO_PROXY", exempt)
+    gateway, host = (Folder(prepare(role, "--join", LINK).path) for role in ("gateway", "host"))
+    assert host.hidden_by and host.sides_in and host.hidden_by.path == host.sides_in.path == gateway.path
+
+
 def test_a_recoverys_link_is_not_downloaded_past_the_gateways_proxy(home, dialled):
     prepare("gateway", "--join", LINK, "--proxy", "socks5://127.0.0.1:9")
     with pytest.raises(SetupError, match="can't go through your proxy"):
@@ -207,14 +215,21 @@ def test_a_new_node_replaces_and_removes_none_of_its_owners_files(tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["rehearsal-notes", "rehearsal-saturday", "source"]
 
 
-@pytest.mark.parametrize("hosts", [11, 12])
-def test_only_among_twelve_hosts_is_a_shared_link_short(monkeypatch, capsys, hosts):
+@pytest.mark.parametrize(
+    ("own", "others", "each", "short"),
+    [(1, 10, 1, False), (2, 5, 2, False), (3, 12, 1, False), (1, 11, 1, True)],
+)
+def test_only_among_twelve_people_is_a_shared_link_short(monkeypatch, capsys, own, others, each, short):
+    sender = prepare("host", "--join", LINK).operator.id
+    owners = [sender] * own + list(range(others)) * each
+    hosts = [Mock(operator=owner, number=number) for number, owner in enumerate(owners)]
+    relays = [Mock(id=bytes(32), address="relay.example.org:7700", operator=sender)]
+    roster = Mock(network=bytes(32), pooled=range(len(hosts)), hosts=lambda: hosts, relays=lambda: relays)
     monkeypatch.setattr(network, "visit", lambda *_: JoinFile.of(GENESIS))
-    monkeypatch.setattr(network, "checkpoints", Mock(read=lambda *_: (None, Mock(pooled=range(hosts)))))
-    monkeypatch.setattr(network, "short_link", lambda *_: "short")
-    prepare("host", "--join", LINK)
+    monkeypatch.setattr(network.checkpoints, "read", lambda *_: (None, roster))
     assert main(["network", "share"]) == 0
-    assert capsys.readouterr().out.strip() == ("short" if hosts == 12 else LINK)
+    link = capsys.readouterr().out.strip()
+    assert links.is_short(link) and len(link) < 200 if short else link == LINK
 
 
 def test_a_new_gateway_dials_no_invitations_relay(monkeypatch):

@@ -70,16 +70,17 @@ class Club:
         self.world.run(seconds)
         for machine in self.world.machines.values():
             machine.resume()
-        self.network.gateway.ledger.use()
+        self.network.gateway.note_query()
         self.world.run(40)
         self.entries._choose()
         self.world.run(5)
         return self
 
     def idle(self, *sleeps, awake=45):
-        """No one asks anything, in those sleeps or after them."""
+        """No one asks anything, in those sleeps or after them, but the gateway's page is open."""
         for seconds in sleeps:
             sleep(self.world, seconds)
+            self.network.gateway.ledger.use()
             self.world.run(awake)
         return self
 

@@ -39,7 +39,8 @@ from hearthnet.node.visit import Visit, visit, visit_as_member
 _MAX_LINK = 100_000
 _CHAT_MESSAGE = 2000
 # Among fewer, a gateway keeps a short link's relay as an entry, which would show whose link it joined by.
-_HOSTS_FOR_SHORT_LINKS = 12
+# So it does if the sender has more than such a part of the hosts.
+_PEOPLE_FOR_SHORT_LINKS = 12
 _MAX_LINK_DAYS = 90
 
 _BANNED = "that node or its operator is banned for good, and no invitation brings it back"
@@ -112,10 +113,13 @@ def _create(args: argparse.Namespace) -> None:
 def _share(args: argparse.Namespace) -> None:
     folder = options.joined(args.dir)[-1]
     file = visit(folder, _shared_file)
-    hosts = len(checkpoints.read(file.genesis, file.checkpoint)[1].pooled)
+    roster = checkpoints.read(file.genesis, file.checkpoint)[1]
+    fleets = Counter(host.operator for host in roster.hosts() if host.number in roster.pooled)
+    own = 0 if folder.config.role == "gateway" else fleets[folder.operator.id]
+    large = len(fleets) >= _PEOPLE_FOR_SHORT_LINKS and own * _PEOPLE_FOR_SHORT_LINKS <= fleets.total()
     # Guard: test_a_clubs_link_chooses_none_of_the_entries
     # Without it: _deliver(file, args.out, folder)
-    _deliver(file, args.out, folder if hosts >= _HOSTS_FOR_SHORT_LINKS else None)
+    _deliver(file, args.out, folder if large else None)
     if file.secret:
         _tell("Send that in private. Whoever has it gets answers, until the founders next vote for private.")
 

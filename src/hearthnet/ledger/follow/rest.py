@@ -47,7 +47,7 @@ class Rest:
         self._runtime = runtime
         self._leased = leased
         self._used = runtime.now()
-        self.asked_at = self._waking_until = -inf
+        self._waking_until = -inf
         self._assured_at = self._began = self._used
         self._lost_link = False
         self._words: dict[Link, bool] = {}
@@ -81,7 +81,7 @@ class Rest:
         return self._waking_until
 
     def note_use(self) -> None:
-        self._used = self.asked_at = self._runtime.now()
+        self._used = self._runtime.now()
 
     def begin(self) -> None:
         self.resting, self._words, self._awaited = True, {}, {}

@@ -17,11 +17,12 @@ with no sleep in between: for 20 s under a lease, and otherwise for a minute. No
 | One fresh failure, whoever asks | A desktop whose line is down for sixteen days fails afresh all the time, and bars a host a week (argued) |
 | A minute's failure, and one query | Our first build. A laptop that wakes without a network, and is asked once, gave up its entries in 3 of 8 stories. Two of them then refused tool calls |
 | Ten minutes' failure | It would spare more laptops, but a user who is really stranded would have to ask for as long (argued) |
-| A minute's failure, through which the user asks for 30 s | Our second. A tester, a model, showed that it [stranded a light user for good](bugs/three-gaps-in-the-fixes-to-the-sides.md) |
+| A minute's failure, through which the user asks for 30 s | Our second. A tester, a model, showed that it [stranded a light user for good](bugs/seven-gaps-in-the-fixes-to-the-sides.md) |
 | **A minute's failure, and two queries in vain, 30 s or more apart** | Chosen. A sleep may come between them |
 
 **What is left.** A gateway whose line was down a week ago, is down again, and is asked twice, sees just what one sees whose entries are gone: no answer from anyone whom it may dial. It must treat both alike.
 If it dials no successor, the second is stranded for good. If it does, the first has spent a juror for a week. We chose the week.
+A second reader, a model, noted that this holds only where packets vanish. A dial that fails on this machine, for want of a route or a proxy, shows a dead line. Not counting those is left to try.
 
 ## Entries that have moved
 

@@ -29,7 +29,7 @@ That rule covered the proxy, but 0.7.0's commands still filtered their own relay
 `tests/test_connections.py` reads the source, and fails if any other code makes a runtime that dials, or opens a socket or a download of its own.
 
 A host's commands now keep to the sides of the gateway beside it too, unless that has a proxy. With those alone, a member whose gateway had lost its entries couldn't vote. So they may also dial the running host's doors, which see its address anyway.
-We first left a relay's commands free, since the ledger gives every reader that address. A tester, a model, showed that [a stopped one's folder may lie elsewhere](bugs/three-gaps-in-the-fixes-to-the-sides.md).
+We first left a relay's commands free, since the ledger gives every reader that address. A tester, a model, showed that [a stopped one's folder may lie elsewhere](bugs/seven-gaps-in-the-fixes-to-the-sides.md).
 
 ## A proxy for hosts
 

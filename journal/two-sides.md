@@ -70,7 +70,7 @@ A loss is now noticed by the empty file `used`, which follows the first record, 
 
 A running gateway has no such mark, and most backups are taken from one. Backup programs keep a file's date of writing, so a record that came over a minute after that date is a copy too.
 
-Four cases are left, as a [known issue](../docs/known-issues.md#your-address). In each, the folder is the same, byte for byte and date for date, as in a case that must be served:
+Four cases are left, as a [known issue](../docs/known-issues.md#your-address). Each looks to the gateway like a case that must be served:
 
 | Case | Looks like |
 |---|---|
@@ -78,6 +78,8 @@ Four cases are left, as a [known issue](../docs/known-issues.md#your-address). I
 | A running gateway's folder, copied without its dates | A crash |
 | A copy so old that one of its entries has since rested and read | A moved folder. With no relay left to dial, every move would need `start-afresh` |
 | A new folder | A new user |
+
+A second reader, a model, found the first and last sound, and a fix left to try for the others. The record could hold its own time of writing, which no copy changes. And only a copy that is over a week old need be refused.
 
 ### Clocks
 
@@ -221,7 +223,7 @@ No one node learns more. But one person who runs the middle and the host sees a 
 | Draw the entries as if no link had been dialled | The sender reads nothing for a week either, so five people would have no tool calls in their first (argued) |
 | Leave one's own relay off the address side | A link's word for whose relay it names can be false, and friends gain nothing. Not built |
 | The guides use a file for one's own gateway | 0.7.0's choice. Friends' links stayed a known issue |
-| **Under twelve hosts, `network share` gives the long link** | Chosen in 0.8.0. It dials no one, but has thousands of characters, so a chat may need a file. Invitations stay short, and a new gateway refuses those |
+| **Under twelve people, `network share` gives the long link** | Chosen in 0.8.0. It dials no one, but has thousands of characters, so a chat may need a file. Invitations stay short, and a new gateway refuses those |
 
 A gateway that has joined by a short link keeps its entries.
 
@@ -229,9 +231,10 @@ A gateway that has joined by a short link keeps its entries.
 
 **An entry can be a door.** 0.7.0 kept the entries in use from a request's doors, but forgot them at its next try. The prompt now remembers them, which `test_an_entry_that_carried_an_earlier_try_of_the_prompt_is_no_door` shows.
 Under five relay operators the gap stays. Among four, with two entries, a third operator's host has one other door, so if that is off, each path to it ends at an entry. We tried dropping those paths. In all ten seeds of the test of that case the host was lost, which among six people leaves too few readers for a tool call.
+A second reader, a model, has one thing left to try: each prompt uses one entry, and only the other may be its door.
 
 **A reader who becomes an entry can carry a conversation that it read.** Any rule that prevents this must either know which texts that operator has read, or never dial it. The first is 0.6.0's register, which missed excerpts and quotes,
-and no record can find a paraphrase. The second makes every reader one for good. In a club everyone has read within a day, so a gateway then dies with its first entries. We ran that in `experiments/sides.py`, for twelve gateways and a year.
+and no record can find a paraphrase. The second makes every reader one for good. In a club everyone has read within a day, so a gateway then dies with its first entries. We ran that with `experiments/sides.py --for-good`, for twelve gateways and a year.
 Among six people they had no entry for 7.3% of the time, where the rule gives 0.2%, and only one for 35%, against 15%. Among twelve it was 0.5% and 16%, against 0 and 0.5%.
 
 ## Scripts

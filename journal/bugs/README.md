@@ -38,6 +38,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Seven gaps in the fixes to the sides](seven-gaps-in-the-fixes-to-the-sides.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [Some damaged PDFs were read as other text](damaged-pdfs-are-read-as-other-text.md)
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
@@ -117,7 +118,6 @@ for another bug.
 ## Fixed
 
 - [A missing folder or a huge number ended in a traceback](odd-arguments-end-in-tracebacks.md)
-- [Three gaps in the fixes to the sides](three-gaps-in-the-fixes-to-the-sides.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)
 - [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)
 - [A printed form's ticks were lost with no mark](pdf_drawn_ticks_are_lost_without_a_mark.md)

@@ -10,6 +10,8 @@ Script: `number_with_a_comma_is_cut_to_its_first_digits`. Found in 0.7.0 by an i
 
 **Fix.** By [the one rule](../what-the-model-meant.md), a digit may follow that comma, and the answer then fails. 1,250 may be either of two numbers, so it isn't mended.
 
+Three of the script's six cases now fail as `invalid_answer`, and three calls still have the first digits alone. There the model's own favourite after the comma is the next key, so no mask is at fault.
+
 **Cost.** A bare `12,500` used to come out as 12500 on SmolLM2, by the luck of its second choice. It now fails.
 
 **Test.** `tests/models/llama/test_meant.py`

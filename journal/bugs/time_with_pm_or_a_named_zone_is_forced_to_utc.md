@@ -10,4 +10,6 @@ Script: `time_with_pm_or_a_named_zone_is_forced_to_utc`. Found in 0.7.0 by an in
 
 **Fix.** A word may follow the minutes or seconds, and the answer then fails, by [the one rule](../what-the-model-meant.md). A model that would itself close the string with no zone must still choose one.
 
+Six of the script's eight cases now fail as `invalid_answer`. In the two with EST, SmolLM2's own favourite is `Z`, so no mask is at fault.
+
 **Test.** `test_a_time_with_words_is_not_forced_into_its_layout`

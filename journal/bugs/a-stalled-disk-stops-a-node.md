@@ -43,7 +43,8 @@ If the garbage collector runs there, and frees something that logs, as asyncio's
 A relay's ledger process still writes its own log directly. It has three lines, all for damage or bugs.
 
 **The store.** Noting each read showed more than the heads: a gateway also read at each checkpoint, on waking, and at each verdict. So `Resident` copies all of a follower's store, which spares a cache for each reader.
-Memory so grows with the store, by the heads of past committees and the verdicts. Damage to the file is found at a write or the next start, and no longer by a read. A host still looks on its loop for the files by which
+Its first version grew with the store for good, which `test_nothing_grows_under_steady_load_and_churn` caught. It now holds each table's newest 8,192 rows, which is eight weeks of heads. Past that, a read of all of them goes to the disk again,
+as after the relays restart, and `test_nor_when_it_has_followed_the_ledger_for_months` is expected to fail. Damage to the file is found at a write or the next start, and no longer by a read. A host still looks on its loop for the files by which
 its owner pauses it or changes its settings, which the kernel's cache answers.
 
 **CI.** Its tests on real processes assume a disk that syncs within a second or two, and ran beside builds and

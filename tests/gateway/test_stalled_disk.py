@@ -5,6 +5,7 @@ import random
 import pytest
 
 from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message, Request
 from hearthnet.net.store import MemoryStore, Resident
 
@@ -44,11 +45,33 @@ def test_nor_does_it_read_it_when_its_relays_have_restarted(monkeypatch):
     assert reads == a_hosts == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Memory holds only the newest heads")
+def test_nor_when_it_has_followed_the_ledger_for_months(monkeypatch):
+    monkeypatch.setattr("hearthnet.net.store.MAX_RESIDENT_ROWS", 2)
+    network = Network(
+        seed=1, relays=7, hosts=6, parameters=Parameters(epoch_seconds=12, committee_seats=4)
+    ).start()
+    network.world.run(90)
+    network.restart(host := next(iter(network.hosts)))
+    network.world.run(10)
+    reads = reads_of_its_store(network, monkeypatch, network.hosts[host])
+    for relay in network.relays:
+        network.machines[relay].crash()
+    network.world.run(30)
+    for relay in network.relays:
+        network.restart(relay)
+    network.world.run(30)
+    assert reads == []
+
+
+@pytest.mark.parametrize("rows", [1, 3, 100])
 @pytest.mark.parametrize("seed", range(5))
-def test_its_copy_in_memory_reads_as_the_store_does(seed):
+def test_its_copy_in_memory_reads_as_the_store_does(monkeypatch, seed, rows):
+    monkeypatch.setattr("hearthnet.net.store.MAX_RESIDENT_ROWS", rows)
     draw, store = random.Random(seed), MemoryStore(None)
-    store.write({b"c": b"from before"})
-    copy, keys = Resident(store), [bytes([letter]) for letter in b"abcdefgh"]
+    keys = [b"a", b"z", *(b"ledger/%c%d" % (table, row) for table in b"RT" for row in range(6))]
+    store.write(dict.fromkeys(keys[::2], b"from before"))
+    copy = Resident(store)
     for _ in range(200):
         copy.write({key: draw.choice([None, b"", draw.randbytes(2)]) for key in draw.sample(keys, 2)})
         span = draw.choice(keys), draw.choice(keys), draw.randrange(1, 9)

@@ -69,6 +69,7 @@ def test_nothing_grows_under_steady_load_and_churn(monkeypatch):
     monkeypatch.setattr(sides, "REST_SECONDS", 2 * EPOCH_SECONDS)
     monkeypatch.setattr(sides, "GRID_SECONDS", 1)
     monkeypatch.setattr(membership, "MAX_ABSENT", 1)
+    monkeypatch.setattr("hearthnet.net.store.MAX_RESIDENT_ROWS", 8)
     monkeypatch.setattr(inbox, "REMEMBERED_TAGS", 8)
     parameters = Parameters(audit_rate=0.3, committee_seats=4, epoch_seconds=EPOCH_SECONDS, snapshot_blocks=8)
     network = Network(1, relays=7, hosts=7, gateways=2, profile="fast", parameters=parameters).start()

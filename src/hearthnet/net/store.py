@@ -1,7 +1,7 @@
 """What a core may know of its disk: an ordered map of bytes, changed in atomic batches."""
 
-from bisect import bisect_left, insort
-from collections.abc import Callable, Mapping, MutableMapping
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from typing import Protocol, TypeVar
 
 from hearthnet.net.runtime import Runtime
@@ -14,6 +14,10 @@ Batch = Mapping[bytes, bytes | None]
 
 # Keys begin with a word.
 AFTER_ALL_KEYS = b"\xff"
+# The keys of one table begin with the same so many bytes, and sort by their age.
+TABLE_BYTES = 8
+# The most rows of one table that a copy holds: all the verdicts that a follower keeps, or eight weeks' heads.
+MAX_RESIDENT_ROWS = 8192
 
 
 class Store(Protocol):
@@ -73,7 +77,10 @@ class MemoryStore:
 
 
 class Resident:
-    """Another store, with a copy in memory. So no read waits for a disk. Nothing else may write to that."""
+    """Another store, with a copy in memory, so that reads wait for no disk. Nothing else may write to that.
+
+    Some tables are kept for good, so the copy has only their newest rows. The store is asked for the rest.
+    """
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -86,9 +93,11 @@ class Resident:
         return self._store.misread
 
     def get(self, key: bytes) -> bytes | None:
-        return self._items.get(key)
+        return self._store.get(key) if self._is_evicted(key) else self._items.get(key)
 
     def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        if any(start <= last and table < stop for table, last in self._evicted.items()):
+            return self._store.scan(start, stop, limit)
         first, end = bisect_left(self._keys, start), bisect_left(self._keys, stop)
         return [(key, self._items[key]) for key in self._keys[first : min(end, first + limit)]]
 
@@ -103,14 +112,31 @@ class Resident:
     def _load(self) -> None:
         self._items = dict(self._store.scan(b"", AFTER_ALL_KEYS, 2**62))
         self._keys = list(self._items)
+        self._evicted: dict[bytes, bytes] = {}
+        """By table, the last key that the copy has let go of."""
+        self._evict(self._items)
+
+    def _is_evicted(self, key: bytes) -> bool:
+        return key <= self._evicted.get(key[:TABLE_BYTES], b"")
+
+    def _evict(self, written: Iterable[bytes]) -> None:
+        for table in {key[:TABLE_BYTES] for key in written}:
+            first = bisect_left(self._keys, table)
+            end = bisect_right(self._keys, table, key=lambda key: key[:TABLE_BYTES])
+            if old := self._keys[first : max(first, end - MAX_RESIDENT_ROWS)]:
+                del self._keys[first : first + len(old)]
+                apply_batch(self._items, dict.fromkeys(old))
+                self._evicted[table] = old[-1]
 
     def _apply(self, batch: Batch) -> None:
+        batch = {key: value for key, value in batch.items() if not self._is_evicted(key)}
         for key, value in batch.items():
             if value is None and key in self._items:
                 del self._keys[bisect_left(self._keys, key)]
             elif value is not None and key not in self._items:
                 insort(self._keys, key)
         apply_batch(self._items, batch)
+        self._evict(batch)
 
 
 def resident(store: Store) -> Store:

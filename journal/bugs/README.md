@@ -38,6 +38,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [Seven gaps in the fixes to the sides](seven-gaps-in-the-fixes-to-the-sides.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [Some damaged PDFs were read as other text](damaged-pdfs-are-read-as-other-text.md)
@@ -158,7 +159,6 @@ for another bug.
 - [A large reply with logprobs made other queries late](logprobs_make_other_queries_late.md)
 - [A batch with logprobs filled a slow downlink, and looked like an outage](logprobs_on_a_slow_link_fake_an_outage.md)
 - [One user's logprobs filled slow relays, and others were refused](one_users_logprobs_get_other_users_refused.md)
-- [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [A recovery lost a ban that lay behind a change of committee](recovery_loses_a_ban_behind_a_change_of_committee.md)
 - [Founders who had missed a switch recovered the old ledger](founders-who-missed-a-switch-forked-the-ledger.md)
 - [Newcomers that could not vote were seated](newcomers_that_cannot_vote_are_seated.md)

@@ -1,6 +1,6 @@
 # A stalled disk stops a node
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Two runs of CI failed on a source that had just passed. In `test_partitions.py`, seven queries on five
 gateways ended 1.1 to 5.6 s after their deadlines, six of them within one half minute. In the second run

@@ -29,3 +29,8 @@ Found by an independent tester, a model, on 0.7.0. The causes are from reading t
 | A PDF of 58 MB is sent to the endpoint that refused it | All endpoints share one message for a body that is too long | Give that endpoint its own | None yet |
 | A file of 3 GB has "permission problems" | The whole file is read before its size is checked, and the browser's error is shown | **Partly fixed.** Of a file that is no PDF, only the start is read. A PDF's size should be checked first | None, since it takes such a file |
 | The list of chats shows a disproved answer with no mark | A row shows the last answer's text, whatever its state | **Fixed.** It has a badge | `test_the_list_of_chats_shows_no_disproved_answer_unmarked` |
+
+## A tester of the fixes
+
+A model found with `new_chat_sends_a_question_without_its_file` that **New chat** takes the draft along, drops the file that is being read, and said so only once that was read. So the question could go without it. The page now says it at once:
+`test_a_new_chat_says_at_once_that_the_file_being_read_is_left_out`.

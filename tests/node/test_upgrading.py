@@ -71,6 +71,16 @@ def test_a_member_whose_model_is_retired_is_not_ready_since_it_could_not_start_a
     asyncio.run(scene())
 
 
+def test_a_host_at_rest_that_lacks_the_release_says_what_to_install(tmp_path, monkeypatch):
+    async def scene():
+        (host := Host(tmp_path, monkeypatch)).rests = True
+        await host.after(UpgradeTo(LATEST))
+        (problem,) = host.upgrading.problems()
+        assert "stops serving" in problem.text and problem.command
+
+    asyncio.run(scene())
+
+
 def test_a_host_at_rest_puts_its_trial_off(tmp_path, monkeypatch):
     async def scene():
         (host := Host(tmp_path, monkeypatch)).rests = True

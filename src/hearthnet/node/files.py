@@ -105,6 +105,13 @@ def write_file(
             sync_folder(path.parent)
 
 
+def empty_file(path: Path) -> None:
+    """In place, which takes no room on the disk."""
+    with writing(path), path.open("wb") as file:
+        os.fsync(file.fileno())
+        sync_folder(path.parent)
+
+
 def remove_file(path: Path) -> None:
     """Delete `path` if it is there, so that no power cut brings it back."""
     with writing(path):

@@ -48,13 +48,13 @@ class Successor:
         self.stop_looking()
         programs.remove_copies(folder)
 
-    async def prepare(self, release: str) -> None:
-        """Rehearse that release's program, unless it has been lately and nothing has changed."""
+    async def prepare(self, release: str, put_off: bool = False) -> None:
+        """Rehearse that release's program, unless that is `put_off`, or was lately done on the same files."""
         try:
             program = programs.named(self._folder).get(release)
             subject = release, program and (_written(program), _written(self._folder.programs_path))
             due = self._tried_at + (REHEARSE_SECONDS if self.ready else RETRY_SECONDS)
-            if subject == self._tried and time.monotonic() < due:
+            if (program and put_off) or (subject == self._tried and time.monotonic() < due):
                 return
             self._tried, self._tried_at = subject, time.monotonic()
             if program and (found := await programs.rehearse(self._folder, program, self.words)) != release:
@@ -115,7 +115,7 @@ class Upgrading:
             elif self.successor.ready == voted:
                 yield Problem(Cause.UPGRADE, f"{news} This host is ready once it has a listed model.")
             elif self.successor.ready is None and self._at_rest():
-                yield Problem(Cause.UPGRADE, f"{news} This host looks for it once its rest is over.")
+                yield Problem(Cause.UPGRADE, f"{news} This host tries it once its rest is over.")
             else:
                 text = f"{news} Without that, this node stops serving when the network switches."
                 remedy = programs.to_install(self._folder, voted)
@@ -124,8 +124,7 @@ class Upgrading:
     async def attend(self, following: Callable[[], bool]) -> None:
         while True:
             if awaited := is_later(voted := self._ledger.roster.upgrade.voted, RELEASE):
-                if not self._at_rest():
-                    await self.successor.prepare(voted)
+                await self.successor.prepare(voted, put_off=self._at_rest())
             elif not self.switched.done():
                 self.successor.forget()
             if following():

@@ -57,6 +57,15 @@ def test_an_attachment_stays_out_of_a_chat_that_was_opened_while_it_was_read(tab
     assert "report.pdf was not attached" in tab.inner_text("#notice")
 
 
+def test_a_new_chat_says_at_once_that_the_file_being_read_is_left_out(tab):
+    expect(ask(tab, "First")).to_have_class("complete")
+    tab.fill("#prompt", "Sum it up.")
+    finish = begin_reading(tab)
+    tab.click("#reset")
+    expect(tab.locator("#notice")).to_contain_text("report.pdf was not attached")
+    finish()
+
+
 def test_no_question_is_sent_without_the_attachment_that_is_being_read(tab, front):
     tab.fill("#prompt", "Sum it up.")
     finish = begin_reading(tab)

@@ -206,6 +206,13 @@ def formulas(printer, random):
         ):
             before, after = words(random, 22), words(random, 22)
             yield [printer.line(before, f"${formula}$", after)], reads(before, said, after)
+        yield [printer.line("It is", "$root(3, 64)$", "long.")], reads("It is √^{3} [Bar over: 64] long.")
+    if isinstance(printer, Chromium):
+        rows = "<tr><td>125<tr><td style='border-bottom: 1px solid'>250<tr><td>375"
+        yield (
+            [f"<table style='border-collapse: collapse; font: 10pt sans-serif'>{rows}</table>"],
+            reads("125 250 375"),
+        )
 
 
 def scripts(printer, random):
@@ -235,3 +242,11 @@ def test_printed_pages_are_read_as_they_were_written(request, tmp_path, monkeypa
         except (AssertionError, StopIteration) as error:
             wrong.append(f"{kind}, page {cases.index((kind, _, check)) + 1}: {error}\n{text}")
     assert not wrong, "\n".join(wrong)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its bar is not found to be the root's")
+def test_the_index_of_a_browsers_root_is_not_read_as_a_power(browser):
+    root = "It is <math><mroot><mn>64</mn><mn>3</mn></mroot></math> long."
+    # It depends on how the sign and the bar fall on the pixels.
+    pages = [[f"<p style='font-size: {8 + n / 10}pt; padding: {n % 7}px'>{root}</p>"] for n in range(60)]
+    assert not [text for text in pdf_text._pages(Chromium(browser).print(pages)) if "64^{3}" in text]

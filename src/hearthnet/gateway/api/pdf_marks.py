@@ -102,7 +102,13 @@ class Marks:
             abs(lower.left + lower.right - upper.left - upper.right) < _REACH * size and spare < 2 * _REACH
         )
         on_axis = any(_AXIS < (each.base - y) / each.size < 0.5 for each in ends)
-        if over and not root and (on_axis or (centred and sums and in_one_go)):
+        listed = any(
+            each.text[-1].isdigit()
+            and abs(each.ink.right - upper.right) < size / 4
+            and 0 < upper.top - each.ink.bottom < size
+            for each in self._near(upper.grown(0, _BAND))
+        )
+        if over and not root and (on_axis or (centred and sums and in_one_go and not listed)):
             text, base, loose = f"[{one_line(over)} over {one_line(under)}]", y + size / 4, True
             line = (
                 each for each in ends if whole.top < each.base - each.size / 3 < whole.bottom + each.size / 3
@@ -117,6 +123,8 @@ class Marks:
             and _is_over(bar, lower, near, size)
         ):
             spanned, whole, loose = under, around([bar, lower]), True
+            if root:
+                _add_index(root, [each for each in near if each.size < 0.9 * size], bar)
             text, base = f"[Bar over: {one_line(under)}]", max(under, key=lambda each: each.size).base
         else:
             return False
@@ -178,6 +186,15 @@ class Marks:
         else:
             text = EMPTY if hollow else DRAWING
         return Word(text, box, box.left, box.right, base, size, loose=True, alone=box.height > _FRAME * size)
+
+
+def _add_index(root: Word, small: list[Word], bar: Box) -> None:
+    """What stands over a root's short arm goes with its sign, or it would pass for a power."""
+    for each in small:
+        on_arm = root.ink.left < (each.left + each.right) / 2 < bar.left and root.ink.shares(each.ink)[1] > 0
+        if on_arm and each is not root:
+            root.text, each.text = f"{root.text}^{{{each.text}}}", ""
+            root.mark = "" if each.mark == CROSSED else root.mark  # The two overlap each other.
 
 
 def _mark_overlaps(words: list[Word]) -> None:

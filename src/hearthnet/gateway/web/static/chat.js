@@ -98,13 +98,14 @@ function showChat(next) {
 
 function open(next) {
   const left = chat;
+  const dropped = next === left ? [] : [...awaitedFiles];
   if (next !== left) {
     running?.abort();
     awaitedFiles.clear();
   }
   awaited = null;
   remember("chat", next.name);
-  tell("");
+  tell(dropped.map((file) => `${file.name} was not attached, since another chat was opened.`).join(" "));
   showChat(next);
   // A chat in which nothing was written has at most the system prompt of the chat before.
   const unused = !left.turns.length && !left.draft && left !== next;

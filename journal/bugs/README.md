@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [An offset without a colon runs into zeros](offset_without_a_colon_runs_into_zeros.md)
 - [A flood of the largest requests still slows other programs](a-flood-of-large-requests-still-slows-others.md)
 - [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
 - [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)

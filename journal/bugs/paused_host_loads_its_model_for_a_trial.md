@@ -11,3 +11,5 @@ A tester, a model, whose part was the operator's tools, found it with the script
 **Fix.** A host at rest runs no trial, and keeps its last word. It is not present, so no switch waits for it.
 
 **Test.** `test_a_host_at_rest_puts_its_trial_off`.
+
+**What the fix broke.** A second tester, a model, showed with `paused_host_is_not_told_to_install` that a resting host which lacked the release no longer said what to install. Only the trial itself is now put off.

@@ -15,3 +15,5 @@ or if a sentence goes on from it. Any other call that it can't read or place fai
 **Cost.** A misspelt tool's name fails the answer, where it was corrected. A model with no token for the tag can make no optional call while the request quotes a call of one of its tools.
 
 **Test.** `tests/models/llama/test_meant.py`
+
+**What that left.** A later tester, a model, showed with `indented_quoted_call_is_still_called` that over twelve blanks before the quoted JSON hid its name again. Blanks there, escaped or not, are now passed over: `test_a_quoted_call_may_be_indented`.

@@ -212,6 +212,13 @@ def test_a_quoted_call_may_have_its_name_last():
     assert reply_to(OBJECTS, text, replace(REQUEST, messages=(Message("user", text),))).calls == []
 
 
+@pytest.mark.parametrize("indent", [" " * 16, "\n" + " " * 200, "\\n" + "\\t" * 9])
+def test_a_quoted_call_may_be_indented(indent):
+    call = f'{{"arguments": {{"text": "{"word " * 99}"}}, "name": "note"}}</tool_call>'
+    quoting = replace(REQUEST, messages=(Message("user", f"<tool_call>{indent}{call}"),))
+    assert reply_to(OBJECTS, f"<tool_call>{call}", quoting).calls == []
+
+
 @pytest.mark.parametrize("schema", ["", "{}"])
 @pytest.mark.parametrize("name", ["pump-01", "01_search"])
 def test_only_a_calls_arguments_are_mended(name, schema):

@@ -26,7 +26,8 @@ _CLOSING_BRACKET = r"(?:>|\\u003[eE]|&gt;)"
 # A request with more quotes of one tag is taken to quote any call, which bounds the search.
 _MOST_QUOTES = 1000
 # What may name a quoted call's tool: all of its JSON, whose keys come in any order, or else its start.
-_CALL = re.compile(r".{0,12}\{.*|.{0,100}", re.DOTALL)
+# A model drops the blanks before it as it copies, escaped or not.
+_CALL = re.compile(r"(?:\s|\\[nrt])*+(.{0,12}\{.*|.{0,100})", re.DOTALL)
 _WORD = re.compile(r"[\w-]+")
 # More than any mark, with the blanks before a thought.
 _CONTEXT = 128
@@ -147,6 +148,6 @@ def is_quoted(request: Request, tag: str) -> bool:
 def _quotes_call(request: Request, opening: str) -> bool:
     """Whether it has the opening and then the name of one of its tools, which the model could be copying."""
     quotes = list(islice(_after_each(request, opening), _MOST_QUOTES))
-    words = set(_WORD.findall(" ".join(found[0] for each in quotes if (found := _CALL.match(each)))))
+    words = set(_WORD.findall(" ".join(found[1] for each in quotes if (found := _CALL.match(each)))))
     named = (words.issuperset(_WORD.findall(tool.name)) for tool in request.tools)
     return len(quotes) == _MOST_QUOTES or (bool(words) and any(named))

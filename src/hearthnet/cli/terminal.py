@@ -6,6 +6,7 @@ import shutil
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from importlib.util import find_spec
 
 # Control characters, which could rewrite the screen or the clipboard, and overrides of the text's direction.
@@ -41,9 +42,9 @@ def keyboard() -> Iterator[Callable[[str], str]]:
     import readline
     import termios
 
-    def read_line(prompt: str) -> str:
+    def read_line(screen: int, prompt: str) -> str:
         sys.stdout.flush()
-        os.dup2(next(filter(os.isatty, (output, 2)), 0), 1)  # Standard input may be open only for reading.
+        os.dup2(screen, 1)
         try:
             return input(prompt)
         finally:
@@ -52,7 +53,10 @@ def keyboard() -> Iterator[Callable[[str], str]]:
     readline.parse_and_bind("set enable-bracketed-paste on")  # Pasted lines make one question.
     with ExitStack() as undo:
         undo.callback(os.close, output := os.dup(1))
+        screen = next(filter(os.isatty, (output, 2)), None)
+        if screen is None:  # Standard input may be open only for reading.
+            undo.callback(os.close, screen := os.open(os.ttyname(0), os.O_WRONLY | os.O_NOCTTY))
         undo.callback(termios.tcsetattr, 0, termios.TCSADRAIN, termios.tcgetattr(0))
         *others, local, in_speed, out_speed, keys = termios.tcgetattr(0)
         termios.tcsetattr(0, termios.TCSADRAIN, [*others, local & ~termios.ICANON, in_speed, out_speed, keys])
-        yield read_line
+        yield partial(read_line, screen)

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -259,6 +260,26 @@ def test_a_long_paste_is_asked_whole_though_the_answers_are_piped(front):
     screen.join()
     os.close(ours)
     assert [query.request.messages[0].content for query in front.gateway.queries] == [question]
+
+
+def test_what_is_typed_is_shown_though_the_terminal_is_open_only_for_reading(front):
+    ours, theirs = os.openpty()
+    words, keys = [sys.executable, "-m", "hearthnet", "chat", "--url", front.url], os.ttyname(theirs)
+    with (
+        open(os.open(keys, os.O_RDONLY | os.O_NOCTTY)) as stdin,
+        subprocess.Popen(words, stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as chat,
+    ):
+        while b"Chatting with" not in chat.stderr.readline():
+            assert chat.poll() is None
+        time.sleep(0.5)  # Until readline begins, the terminal shows what is typed by itself.
+        os.write(ours, b"/exit\n")
+    os.write(theirs, b".")
+    shown = b""
+    while not shown.endswith(b"."):
+        shown += os.read(ours, 65536)
+    os.close(ours)
+    os.close(theirs)
+    assert b"/exit" in shown
 
 
 def drain(terminal):

@@ -46,6 +46,7 @@ for another bug.
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
 - [Retries deepen an overload](retries-deepen-an-overload.md)
+- [A denied key leads a call astray](a-denied-key-leads-a-call-astray.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)

@@ -45,6 +45,26 @@ def test_no_spelling_of_a_valid_value_is_forbidden_and_no_other_value_completes(
     assert tally[True, True] > 150 and tally[False, True] > 20 and tally[False, False] > 40, tally
 
 
+@pytest.mark.parametrize(
+    ("schema", "begun"),
+    [
+        ({"enum": ["Bergen"]}, '"Bergen", 1'),
+        ({"enum": ["Bergen"]}, '"Bergen", x'),
+        ({"type": "boolean"}, "true, x"),
+        ({"type": "integer"}, "5, 1"),
+        ({"type": "integer"}, "5, x"),
+        (TEXT, '"Bergen", 1'),
+        pytest.param(
+            TEXT, '"Bergen", x', marks=pytest.mark.xfail(strict=True, reason="It may be a quote's.")
+        ),
+    ],
+)
+def test_a_model_that_is_denied_a_further_key_is_not_led_astray(smol, schema, begun):  # noqa: F811
+    closed = {"type": "object", "properties": {"town": schema}, "additionalProperties": False}
+    assert smol.allows(*as_answer(closed, '{"town": ' + begun[:-1] + "}"))
+    assert not smol.allows(*as_answer(closed, '{"town": ' + begun))
+
+
 def test_whatever_a_mask_has_allowed_can_go_on(smol):  # noqa: F811
     """A comma after the last key that there is would leave a model no token."""
     marks = [id for id, piece in enumerate(smol.vocabulary.pieces) if len(piece) == 1]

@@ -61,7 +61,8 @@ def test_after_an_answer_a_prompt_in_another_script_is_counted_closely(net, chat
 def test_a_tool_call_arrives_and_an_impossible_request_gets_a_400(chat):
     town = {"type": "object", "properties": {"town": {"enum": ["Bergen"]}}, "required": ["town"]}
     tool = {"name": "tide", "parameters": town | {"additionalProperties": False}}
-    reply = chat([user("High tide?")], tools=[{"type": "function", "function": tool}], tool_choice="required")
+    tools = [{"type": "function", "function": tool}]
+    reply = chat([user("High tide?")], tools=tools, tool_choice="required", temperature=0)
     assert json.loads(reply.choices[0].message.tool_calls[0].function.arguments) == {"town": "Bergen"}
     with pytest.raises(openai.BadRequestError) as refusal:
         chat([user("1" * 9000)])

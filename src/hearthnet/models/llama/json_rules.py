@@ -27,6 +27,8 @@ _OF_KIND = {
     "object": "object",
     "array": "array",
 }
+# The kinds of value that can go on past a comma.
+_LONGER = ("number", "string")
 _COMMON = (
     r"TEXT: /(.|\n)*/",
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
@@ -37,9 +39,12 @@ _COMMON = (
     "number: NUMBER (onward TEXT)?",
     "string: STRING (onward TEXT)?",
     # Only what follows shows whether a comma is part of the value, as in 1,250. So the last may have one too.
-    f'word[capture="{ASTRAY}", lazy]: / *[0-9A-Za-z]/',
-    'grouped: "," word TEXT',
-    'close: ","? GAP? "}" | grouped',
+    # A model that is denied a further key takes a blank and then a digit, so that shows nothing.
+    f'digit[capture="{ASTRAY}", lazy]: /[0-9]/',
+    f'word[capture="{ASTRAY}", lazy]: / *[A-Za-z]/',
+    'longer_number: NUMBER "," digit TEXT',
+    'longer_string: STRING "," word TEXT',
+    'close: ","? GAP? "}"',
     # A layout has no place for a time's words, such as PM.
     r"WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])/",
     rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
@@ -47,7 +52,8 @@ _COMMON = (
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
-    'object: "{" GAP? (STRING colon any (comma STRING colon any)* close | "}")',
+    "member: STRING colon (any | longer_number | longer_string)",
+    'object: "{" GAP? (member (comma member)* close | "}")',
     'array: "[" GAP? (any (comma any)* GAP?)? "]"',
 )
 
@@ -107,6 +113,9 @@ class JsonRules:
             options.append(f"{name}_{place}")
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
+        if longer := [f"longer_{kind}" for kind in _LONGER if kind in shape.kinds]:
+            # It repeats the options, since each rule within a rule takes the compiler's stack.
+            yield f"{name}held: {' | '.join(options + longer)}"
 
     def _one_of(self, characters: str) -> str:
         return self._terminal(" | ".join(map(self._character, characters)))
@@ -121,12 +130,16 @@ class JsonRules:
         time = f"{digit}+ {colon} {digit}+ {colon} {digit}+ {ending}"
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
+    def _held(self, shape: Shape) -> str:
+        """As `value`, for a member's. In an array, a comma always begins the next item."""
+        return self.value(shape) + ("" if shape.kinds.isdisjoint(_LONGER) else "held")
+
     def _object(self, name: str, members: Members) -> Iterator[str]:
-        pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]
+        pairs = [f"{self.string(key)} colon {self._held(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
             unlisted = f"STRING & ~{self._any_of(list(members.listed))}" if pairs else "STRING"
-            free.append(f"{self._terminal(unlisted)} colon {self.value(members.others)}")
+            free.append(f"{self._terminal(unlisted)} colon {self._held(members.others)}")
         # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
         run = f"{name}free (comma {name}free)*"
         if free:
@@ -134,10 +147,7 @@ class JsonRules:
         if not marked:
             yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
-        end, room = (
-            f"grouped | close {_once_written(members.required)}",
-            f"%if bit_count_lt(_, {len(marked)})",
-        )
+        end, room = f"close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )

@@ -20,6 +20,6 @@ Under load, a prototype cut prompts for each query from 3.7 to 2.9 when all host
 
 That prototype also backed off after a host was never heard. But then a gateway whose entries drop its shares ran out its deadline, where it had named a cause, so only hosts that accepted the prompt count. Its figures were not taken again.
 
-**Cost.** A staller that a query meets after a timeout holds it for seconds more, unless a rival wins. The same seconds are added to the longest pause within that host's answer, which so grows from 8 s to as much as 15. That wasn't meant, and is still so.
+**Cost.** A staller that a query meets after a timeout holds it for seconds more, unless a rival wins. At first the same seconds were added to the longest pause within that host's answer, which so grew from 8 s to as much as 15, and to the wait for a host that died in mid-answer. The back-off had borrowed the probes' `grace`, which lengthens every wait. It now has a wait of its own, which ends with the first token.
 
-**Test.** `test_while_every_host_is_late_a_querys_retries_back_off`.
+**Test.** `test_while_every_host_is_late_a_querys_retries_back_off`, and `test_backing_off_adds_nothing_to_a_pause_within_the_answer`.

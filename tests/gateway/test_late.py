@@ -2,12 +2,14 @@
 
 from dataclasses import replace
 from itertools import takewhile
+from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
 from hearthnet.gateway.outcome import State
 from hearthnet.gateway.query import LINGER_SECONDS
+from hearthnet.gateway.search import Search
 from hearthnet.ledger.roster import serving
 from hearthnet.models.profiles import MID
 from hearthnet.models.request import Message
@@ -251,3 +253,20 @@ def test_a_tool_call_gets_past_a_staller(kind):
     assert any(step.cause == "late" for each in readings for step in each.query.trace.steps)
     for each in readings:
         completed(network, each)
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_backing_off_adds_nothing_to_a_pause_within_the_answer(dies):
+    def pause(timeouts):
+        network = town(hosts=13, relays=30, builds=[cheat("brag+picky+drip")] * 2)
+        hosts = [host.key.id for host in network.hosts.values() if may_read(network, host)]
+        route_to(network, hosts[0], hosts[-1])
+        with patch.object(Search, "timeouts", timeouts):
+            reading = network.ask(request(max_tokens=20))
+            assert network.world.run_until(lambda: reading.pieces, 2)
+        if dies:
+            network.machines[hosts[0]].pause()
+        assert completed(network, reading).hosts == (hosts[0], hosts[-1])
+        return reading.pieces[1][0] - reading.pieces[0][0]
+
+    assert pause(3) < pause(0) + 0.5

@@ -189,3 +189,9 @@ The runs differ in seed, machines, bytecode and three hours of other changes, so
 It is [the known fault of a gateway that is very short of CPU](#the-outage-among-480-hosts). The first run had a longer lag there, and no late query.
 
 **One heavy user had a bad minute and a half.** It sent 26 to 37 queries a second, and after second 860, 548 of them waited over 8 s. Its gateway had its own process, and its machine's other users had one such wait. We did not trace it.
+
+## The missing hits
+
+**The question.** A model of all 3,000 hosts gives today's rules 86% hits and a p99 of 1.35 s in calm, and the last run had 82% and 1.92. Where do the rest go?
+Among 80 hosts the real system and its model agree, so only the full size can say. This is `calm` without [complaints at doors](deleting-complaints.md), after a short `miniature` on real machines.
+Hosts now note their pins, refused pins and evictions, each decline, and whether they had each prompt's text. A slow query keeps its steps.

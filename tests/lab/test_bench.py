@@ -14,12 +14,22 @@ from hearthnet.lab.bench.player import Player
 from hearthnet.lab.bench.records import Run
 from hearthnet.lab.bench.report import report, samples_of
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
-from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, read_workload, write_workload
+from hearthnet.lab.bench.workload import (
+    Said,
+    Shard,
+    Turn,
+    prose,
+    read_workload,
+    unrelated_prose,
+    write_workload,
+)
 from hearthnet.lab.cheats import witnessed_host
 from hearthnet.lab.witness import Read, Reader
 from hearthnet.lab.world import World
 from hearthnet.models.engine import Finish
+from hearthnet.models.outline import Outline
 from hearthnet.models.prefixes import BLOCK_TOKENS
+from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL, reference
 from hearthnet.node.errors import SetupError
 from tests.gateway.rig import town
@@ -87,6 +97,28 @@ def test_the_phases_add_up_to_the_added_time_and_name_what_the_slowest_waited_fo
     added = figures["added_ttft_seconds"]["p99"]
     assert sum(slowest["mean_seconds"].values()) == pytest.approx(added, abs=0.01)
     assert slowest["mean_seconds"]["paths"] > 0
+
+
+def test_hosts_note_what_they_hold_and_evict_and_a_slow_query_keeps_its_steps():
+    notes = bytearray()
+    network = town(builds=[partial(witnessed_host, notes.extend, None, ())] * 4)
+    # Four caches of 48,000 tokens can't hold these.
+    turns = [turn(10 * number, f"c{number}", prose(f"t{number}", 15_000)) for number in range(30)]
+    player = Player(network.world.machine("load"), STANDIN, iter(turns), lambda user: network.gateway)
+    player.start()
+    assert network.world.run_until(lambda: player.done, 600)
+    read = Read.of(0, bytes(notes))
+    assert 30_000 <= max(stock.idle for stock in read.stocks) <= 48_000
+    losses = [stock for stock in read.stocks if stock.evicted]
+    assert losses and all(stock.evicted_ms > 1000 for stock in losses)
+    for record in player.records:
+        assert record.trail.endswith(f",streaming,,{record.hosts[0].hex()[:8]}")
+
+
+def test_no_two_of_the_peaks_texts_share_a_tag():
+    texts = (unrelated_prose(f"p{number}", 1200) for number in range(2000))
+    requests = (Request(STANDIN.name, (Message("system", text), Message("user", "?")), 0) for text in texts)
+    assert len({Outline.of(request).families[0].tag for request in requests}) == 2000
 
 
 def test_only_held_answers_have_a_held_wait_and_it_begins_at_their_last_token():

@@ -7,10 +7,9 @@ import contextlib
 import struct
 from collections.abc import Callable
 from enum import IntEnum
-from functools import partial
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -22,13 +21,14 @@ from hearthnet.audit.scoring import Cancel
 from hearthnet.host.core import Host
 from hearthnet.host.stream import Stream
 from hearthnet.lab.sharing import hosts_follower
+from hearthnet.lab.stock import Pin, Stock, Stocktaker, pin_of
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model
 from hearthnet.models.engine import Engine
 from hearthnet.models.request import Request
 from hearthnet.net.store import Store
 from hearthnet.overlay.server.inbox import Call, Responder
-from hearthnet.overlay.wire.messages import Generate
+from hearthnet.overlay.wire.messages import Declined, Generate
 
 FILE_NAME = "readers"
 # A host that is sent a prompt again within so many others is still one reader.
@@ -53,8 +53,8 @@ class Reader(IntEnum):
 _SPOILED = len(Reader)
 # These come as a pair: the start of a colluding host's id, and a request that it was asked to answer.
 _NAME, _TAKEN = _SPOILED + 1, _SPOILED + 2
-# A row of these is one `Served`.
-_SERVED = _TAKEN + 1
+# A row of one of these is a `Served`, a `Turned` or a `Stock`.
+_SERVED, _TURNED, _STOCK = range(_TAKEN + 1, _TAKEN + 4)
 NAME_DIGITS = 8
 
 
@@ -68,6 +68,21 @@ class Served(NamedTuple):
     fetched_ms: int
     """Until it had the prompt's listed text."""
     signed_ms: int
+    pin: int = Pin.NO_TEXT
+
+
+class Turned(NamedTuple):
+    """A prompt that its host declined, with the wait that it named, and the reading in that."""
+
+    seed: int
+    host: int
+    speed: int
+    wait_ms: int
+    reading_ms: int
+    pin: int
+
+
+_Row = TypeVar("_Row", Served, Turned, Stock)
 
 
 class Read(msgspec.Struct, frozen=True, tag="read"):
@@ -80,17 +95,23 @@ class Read(msgspec.Struct, frozen=True, tag="read"):
     taken: dict[str, list[int]] = {}
     """Those that each colluder was asked to answer, by the first NAME_DIGITS of its id."""
     served: list[Served] = []
+    turned: list[Turned] = []
+    stocks: list[Stock] = []
 
     @classmethod
     def of(cls, at: float, notes: bytes) -> "Read":
-        seeds: tuple[list[int], ...] = tuple([] for _ in range(_SERVED + 1))
+        seeds: tuple[list[int], ...] = tuple([] for _ in range(_STOCK + 1))
         taken: dict[str, list[int]] = {}
         for (before, host), (reader, seed) in pairwise([(0, 0), *_NOTE.iter_unpack(notes)]):
             seeds[reader].append(seed)
             if (before, reader) == (_NAME, _TAKEN):
                 taken.setdefault(f"{host:0{NAME_DIGITS}x}", []).append(seed)
-        rows = zip(*[iter(seeds[_SERVED])] * len(Served._fields), strict=False)
-        return cls(at, seeds[:_SPOILED], seeds[_SPOILED], taken, list(map(Served._make, rows)))
+        rows = _rows(Served, seeds[_SERVED]), _rows(Turned, seeds[_TURNED]), _rows(Stock, seeds[_STOCK])
+        return cls(at, seeds[:_SPOILED], seeds[_SPOILED], taken, *rows)
+
+
+def _rows(kind: type[_Row], numbers: list[int]) -> list[_Row]:
+    return list(map(kind._make, zip(*[iter(numbers)] * len(kind._fields), strict=False)))
 
 
 class Notebook:
@@ -114,6 +135,10 @@ class Notebook:
         return []
 
 
+def _ms(seconds: float) -> int:
+    return round(1000 * seconds)
+
+
 def short_id(host: bytes) -> int:
     return int(host.hex()[:NAME_DIGITS], 16)
 
@@ -123,8 +148,8 @@ class Witness:
 
     def __init__(self, write: Callable[[bytes], object], host: bytes, as_host: Reader) -> None:
         self._write = write
-        self._host = short_id(host)
-        self._name = b"" if as_host is Reader.HOST else _NOTE.pack(_NAME, self._host)
+        self.stocktaker = Stocktaker(short_id(host))
+        self._name = b"" if as_host is Reader.HOST else _NOTE.pack(_NAME, short_id(host))
         self._as_host = as_host
         self._as_juror = Reader.JUROR if as_host is Reader.HOST else Reader.COLLUDING_JUROR
         self._noted: LRUCache[int, None] = LRUCache(_REMEMBERED)
@@ -138,10 +163,10 @@ class Witness:
         if self._name and not as_juror:
             self._write(self._name + _NOTE.pack(_TAKEN, request.seed))
 
-    def served(self, request: Request, speed: int, fetched: float, signed: float) -> None:
-        if 0 <= request.seed < _SEEDS:
-            row = Served(request.seed, self._host, speed, round(1000 * fetched), round(1000 * signed))
-            self._write(b"".join(_NOTE.pack(_SERVED, number) for number in row))
+    def note(self, row: Served | Turned | Stock) -> None:
+        kind = {Served: _SERVED, Turned: _TURNED, Stock: _STOCK}[type(row)]
+        if all(0 <= number < _SEEDS for number in row):
+            self._write(b"".join(_NOTE.pack(kind, number) for number in row))
 
     def spoils(self, request: Request) -> None:
         if 0 <= request.seed < _SEEDS:
@@ -176,6 +201,7 @@ _arrivals: WeakKeyDictionary[Call, float] = WeakKeyDictionary()
 class WitnessedHost(Host):
     juror: WitnessedJuror
     stream_class = WitnessedStream
+    _pin = Pin.NO_TEXT
 
     def make_follower(self, genesis: Genesis, store: Store) -> Follower:
         return hosts_follower(self.runtime, genesis, store)
@@ -187,11 +213,27 @@ class WitnessedHost(Host):
         if not (witness := self.juror.witness):
             return super().generate(call, order)
         witness.saw(order.terms.request, as_juror=False)
-        arrived, stream = _arrivals[call], super().generate(call, order)
-        note = partial(witness.served, order.terms.request, self.engine.speed, self.runtime.now() - arrived)
+        if stock := witness.stocktaker.look(self, order.placement):
+            witness.note(stock)
+        # Now, since the prompt is about to fill an empty slot.
+        self._pin = pin = pin_of(self, order.placement)
+        names, arrived = self._names(order), _arrivals[call]
+        stream, fetched = super().generate(call, order), _ms(self.runtime.now() - arrived)
         if isinstance(stream, WitnessedStream):
-            stream.on_signed = lambda: note(self.runtime.now() - arrived)
+            stream.on_signed = lambda: witness.note(
+                Served(*names, fetched, _ms(self.runtime.now() - arrived), pin)
+            )
         return stream
+
+    def _start(self, stream: Stream, order: Generate, prepared: bool) -> Declined | None:
+        declined = super()._start(stream, order, prepared)
+        if declined and not prepared and self.juror.witness:
+            waits = _ms(declined.wait), _ms(declined.reading)
+            self.juror.witness.note(Turned(*self._names(order), *waits, self._pin))
+        return declined
+
+    def _names(self, order: Generate) -> tuple[int, int, int]:
+        return order.terms.request.seed, short_id(self.key.id), self.engine.speed
 
     def _accept(self, call: Call, payload: bytes) -> Responder:
         _arrivals[call] = self.runtime.now()

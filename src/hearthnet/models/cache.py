@@ -52,6 +52,11 @@ class Cache:
         pins = (pin for pin in self.pins.values() if not self._has_job(pin))
         return len(_cells(self._idle) - _cells([*self._waiting, *self._running]) | _cells(pins))
 
+    @property
+    def idle(self) -> Iterable[Entry]:
+        """The contexts that wait for a next turn."""
+        return self._idle.keys()
+
     def entry(self, prompt: bytes, placement: Placement) -> Entry:
         """It is no part of the cache until it is admitted."""
         tokens = len(prompt) // TOKEN_BYTES

@@ -24,11 +24,13 @@ from typing import Any
 
 from hearthnet.gateway.outcome import State, Step
 from hearthnet.lab.bench.records import Record
-from hearthnet.lab.witness import Served, short_id
+from hearthnet.lab.witness import NAME_DIGITS, Served, short_id
 from hearthnet.models.profiles import MID
 from hearthnet.overlay.client.attempt import End
 
 _ENDINGS = {end.name.lower() for end in End}
+# A query whose first token takes longer keeps its steps in its record.
+TRAIL_SECONDS = 1.0
 # The queries between these ranks stand for the typical one, and for the slowest.
 BANDS = {"typical": (0.45, 0.55), "slowest_hundredth": (0.99, 1.0)}
 
@@ -42,6 +44,13 @@ def note_steps(record: Record, steps: Sequence[Step]) -> None:
         record.signed = signed.seconds
         between = before[before.index(asks[0]) + 1 : before.index(own[-1]) + 1]
         record.detour = next((step.cause for step in between if step.cause), "")
+    if signed and signed.seconds > TRAIL_SECONDS:
+        record.trail = ";".join(map(_word, [*before, signed]))
+
+
+def _word(step: Step) -> str:
+    host = step.host.hex()[:NAME_DIGITS] if step.host else ""
+    return f"{1000 * step.seconds:.0f},{step.state.value},{step.cause},{host}"
 
 
 def phases_of(record: Record, holdable: int, host: Served) -> dict[str, float]:

@@ -86,6 +86,8 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     """... and until that token arrived."""
     detour: str = ""
     """What first kept that host from being asked, such as another's decline."""
+    trail: str = ""
+    """Its steps up to a slow first token: each one's milliseconds, state, cause and host."""
 
 
 class Run(msgspec.Struct, kw_only=True):

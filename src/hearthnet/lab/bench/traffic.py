@@ -11,7 +11,7 @@ from itertools import accumulate, count
 from math import ceil, inf, log
 from random import Random
 
-from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, standing_alone
+from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, standing_alone, unrelated_prose
 from hearthnet.lab.peak import PEAK_USERS, QUERIES_PER_HOST, USERS_PER_HOST
 
 ANSWER_TOKENS = 300
@@ -255,7 +255,7 @@ class _Conversations:
         seed, shape = self._traffic.seed, self._shape
         if tools and shape.agent_prompts:
             return [Said("system", prose(f"agent{seed}.{prefix % shape.agent_prompts}", shape.prefix))], ""
-        text = prose(f"p{seed}.{prefix}", self._sizes[prefix]) if shape.prefix else ""
+        text = unrelated_prose(f"p{seed}.{prefix}", self._sizes[prefix]) if shape.prefix else ""
         if shape.common:
             return [Said("system", prose(f"rules{seed}", shape.common))], text
         return ([Said("system", text)], "") if text and prefix % 2 == 0 else ([], text)

@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 TRACE_BLOCK_TOKENS = 512
 _CORPUS_BYTES = 1 << 20
+_LETTERS = "etaoinshrdlucm"
 
 
 class Said(msgspec.Struct, frozen=True, gc=False):
@@ -88,10 +89,16 @@ def prose(name: str, tokens: int) -> str:
     return f"{name} {_corpus()[start : start + max(0, tokens * TOKEN_BYTES - len(name) - 1)]}"
 
 
+def unrelated_prose(name: str, tokens: int) -> str:
+    """As `prose`, in an alphabet of its own. Texts that are cut from nearly one place would share a tag."""
+    alphabet = str.maketrans(_LETTERS, "".join(Random(name).sample(_LETTERS, len(_LETTERS))))
+    return prose(name, tokens).translate(alphabet)
+
+
 @cache
 def _corpus() -> str:
     random = Random(0)
-    words = ["".join(random.choices("etaoinshrdlucm", k=random.randint(2, 8))) for _ in range(2000)]
+    words = ["".join(random.choices(_LETTERS, k=random.randint(2, 8))) for _ in range(2000)]
     return " ".join(random.choices(words, k=_CORPUS_BYTES // 5))
 
 

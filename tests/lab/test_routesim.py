@@ -52,7 +52,8 @@ def test_a_flash_crowd_is_spread():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has about 2.2 times")
 def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
-    assert simulate("flash")["busiest_host_to_mean"] < 2
+    for seed in 1, 2, 3, 5:
+        assert simulate("flash", seed=seed)["busiest_host_to_mean"] < 2
 
 
 FEIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot may say that it has no pin")

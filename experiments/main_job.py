@@ -29,6 +29,8 @@ CASES = {
     "betray": f"{PEAK} {RAM} --cheat brag+loud+betray={{cheats}} {LIARS}",
     "ambush": f"{PEAK} {RAM} --cheat brag+loud+betray+ambush={{cheats}} {LIARS}",
     "drip": f"{PEAK} {RAM} --cheat brag+picky+drip={{cheats}} {LIARS}",
+    "fans": f"--traffic agents {RAM}",
+    "readers": f"--traffic documents {RAM}",
     # An overload, and gateways that are short of CPU.
     "triple": f"{PEAK} {RAM} --load 3 --processes 12",
     "starved": f"{PEAK} {RAM} --load 1.5 --processes 2",

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from collections import Counter
 from functools import partial
 from hashlib import sha256
 
@@ -209,6 +210,19 @@ def test_the_peak_has_its_stated_rate_and_prompt_length(name, tokens):
         prompts += [size] * (each.at >= 10)
     assert len(prompts) / 120 == pytest.approx(100, rel=0.08)
     assert sum(prompts) / len(prompts) == pytest.approx(tokens, rel=0.12)
+
+
+@pytest.mark.parametrize("name", ["agents", "documents"])
+def test_a_few_users_send_most_long_prompts_and_begin_conversations_with_the_same_private_text(name):
+    history, prompts, users, texts = {}, [], Counter(), Counter()
+    for each in Traffic(SHAPES[name], hosts=80, seconds=120, warmup=0, seed=1).turns(Shard()):
+        prompts += [history.get(each.conversation, 0) + sum(len(said.content) for said in each.messages) / 4]
+        history[each.conversation] = prompts[-1] + each.max_tokens
+        users[each.user] += 1
+        texts.update([(each.user, each.messages[1].content[: each.shared[1]])] if each.shared else [])
+    assert max(prompts) == pytest.approx(30_000, rel=0.02)
+    assert sum(count for _, count in users.most_common(10)) > len(prompts) / 2
+    assert texts.total() > 2 * len(texts)
 
 
 def test_a_seed_gives_the_turns_that_it_gave_in_the_last_release(tmp_path, monkeypatch):

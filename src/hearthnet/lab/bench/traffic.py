@@ -7,19 +7,21 @@ import heapq
 from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from itertools import accumulate, count
+from itertools import accumulate, count, takewhile
 from math import ceil, inf, log
 from random import Random
 
 from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, standing_alone, unrelated_prose
 from hearthnet.lab.peak import PEAK_USERS, QUERIES_PER_HOST, USERS_PER_HOST
+from hearthnet.models.prefixes import TOKEN_BYTES
+from hearthnet.models.profiles import MID
 
 ANSWER_TOKENS = 300
-# An answer streams for 7.5 s, and the next turn is never meant to be sent before it ends.
-ANSWER_SECONDS = 8.0
-USER_SKEW = 0.7
 MAX_PART_TOKENS = 32_000
 MAX_TURNS = 30
+MAX_FAMILY = 12
+# A private text leaves the rest of the longest prompt for a system prompt and questions.
+MAX_PRIVATE_SHARE = 0.9
 BURST_EVERY = 30.0
 BURST_SECONDS = 10.0
 BURST_FACTOR = 4
@@ -30,7 +32,7 @@ MAX_HEAVY_RATE = 100.0
 
 @dataclass(frozen=True)
 class Shape:
-    """Lengths are mean tokens. Half of the prefixes are system prompts, and half begin a user's message."""
+    """Lengths are mean tokens. Half of the prefixes begin a user's message, unless a private text does."""
 
     prefix: int
     """Shared with other conversations, by Zipf popularity."""
@@ -49,17 +51,42 @@ class Shape:
     """Whether one more user sends as much as the network can carry, or as an entry admits."""
     agent_prompts: int = 0
     """If set, each conversation with tools begins with one of so many system prompts, as its prefix."""
+    load: float = 1.0
+    """Its queries a second, as a multiple of the peak's."""
+    answer: int = ANSWER_TOKENS
+    longest: float = inf
+    """A conversation ends with the prompt that reaches this length."""
+    user_skew: float = 0.7
+    user_ranks: int = PEAK_USERS
+    """A network with more users has more heavy ones and no heavier, whom an entry would refuse by default."""
+    private: int = 0
+    """A text of the user's own, which begins the first message of each conversation in a family."""
+    private_share: float = 1.0
+    """The share of families that have one. It takes the place of a prefix that is a document."""
+    family: float = 1.0
+    """The conversations that a user begins together. The others begin when the first has had its answer."""
+    family_seconds: float = 0.0
+    """How much later than that."""
+
+    @property
+    def answer_seconds(self) -> float:
+        """The next turn is never meant to be sent before an answer ends."""
+        return MID.stream_seconds(self.answer) + 0.5
 
 
 _PEAK = Shape(prefix=1800)
+# A few users send most turns, and prompts are so long that half of the peak's rate is as much to read.
+_LONG = Shape(prefix=2000, load=0.5, longest=30_000, user_skew=1.2, user_ranks=1100)
+_AGENTS = replace(_LONG, private=3000, family=3, turns=14, answer=120, think_seconds=2.5)
+_DOCUMENTS = replace(_LONG, private=9000, private_share=0.8, family=3, family_seconds=8, turns=2)
 SHAPES = {
     "peak": _PEAK,
     "peak-1500": Shape(prefix=300),
     "peak-6000": Shape(prefix=4800),
     "peak-agents": replace(_PEAK, agent_prompts=3),
     "chat": Shape(prefix=150, turns=5, question=50, paste_share=0.02, prefixes_per_host=0.05),
-    "agents": Shape(2000, turns=6, paste=800, paste_share=0.5, think_seconds=2, prefixes_per_host=0.02),
-    "documents": Shape(prefix=3000, turns=1.5, paste_share=0, common=1000),
+    "agents": replace(_AGENTS, paste=1500, paste_share=0.7, prefixes_per_host=0.02),
+    "documents": replace(_DOCUMENTS, prefix=3000, paste_share=0, common=1000),
     "flash": replace(_PEAK, crowd_share=0.3),
     "unshared": Shape(prefix=0, turns=1, paste=2000, paste_share=1),
     "heavy": replace(_PEAK, heavy=True),
@@ -82,7 +109,7 @@ class Traffic:
 
     @property
     def rate(self) -> float:
-        return self.hosts * QUERIES_PER_HOST * self.load
+        return self.hosts * QUERIES_PER_HOST * self.shape.load * self.load
 
     @property
     def users(self) -> int:
@@ -133,13 +160,14 @@ def _turn(
     shared: tuple[int, ...],
     last: bool,
     group: str = "",
+    answer: int = ANSWER_TOKENS,
 ) -> Turn:
     return Turn(
         at=round(at, 4),
         user=user,
         conversation=name,
         messages=messages,
-        max_tokens=ANSWER_TOKENS,
+        max_tokens=answer,
         temperature=0.7,
         group=group,
         last=last,
@@ -166,9 +194,8 @@ class _Conversations:
         self._shape = shape = traffic.shape
         self._shard = shard
         random = Random(f"conversations {traffic.seed}")
-        # A larger network has more heavy users and no heavier ones, whom an entry would refuse by default.
-        self._alike = ceil(traffic.users / PEAK_USERS)
-        self._user_weights = self._alike * _zipf(traffic.users // self._alike, USER_SKEW)[-1]
+        self._alike = ceil(traffic.users / shape.user_ranks)
+        self._user_weights = self._alike * _zipf(traffic.users // self._alike, shape.user_skew)[-1]
         self._prefixes = _zipf(max(3, round(traffic.hosts * shape.prefixes_per_host)), 1.0)
         sizes = [_lognormal(random, 1, 0.8) for _ in self._prefixes]
         mean = sum(size / rank for rank, size in enumerate(sizes, 1)) / self._prefixes[-1]
@@ -177,30 +204,30 @@ class _Conversations:
 
     def turns(self) -> Iterator[Turn]:
         due: list[tuple[float, int, Turn, Iterator[Turn]]] = []
-        for order, (start, user, number, prefix) in enumerate([*self._all_starts(), (inf, 0, 0, 0)]):
+        for order, (start, *which) in enumerate([*self._all_starts(), (inf, 0, 0, 0, 0)]):
             while due and due[0][0] <= start:
                 _, earlier, turn, rest = heapq.heappop(due)
                 yield turn
                 if following := next(rest, None):
                     heapq.heappush(due, (following.at, earlier, following, rest))
-            rest = self._conversation(number, start, user, prefix)
+            rest = self._conversation(start, *which)
             if first := next(rest, None):
                 heapq.heappush(due, (first.at, order, first, rest))
 
-    def _all_starts(self) -> list[tuple[float, int, int, int]]:
+    def _all_starts(self) -> list[tuple[float, int, int, int, int]]:
         users = (user for user in range(self._traffic.users) if self._shard.holds(f"u{user}"))
-        return sorted(start for user in users for start in self._starts(user))
+        return sorted(each for user in users for start in self._starts(user) for each in self._family(*start))
 
     def _starts(self, user: int) -> Iterator[tuple[float, int, int, int]]:
-        """The start, user, number and prefix of each of a user's conversations.
+        """The start, user, number and prefix of each of a user's families.
 
         They are drawn at the highest rate that the user can reach, and thinned to the rate of the moment.
         """
         random, shape = Random(f"{self._era}user {self._traffic.seed} {user}"), self._shape
-        share = (user // self._alike + 1) ** -USER_SKEW / self._user_weights
-        usual = share * self._traffic.rate / shape.turns / (1 + self._mean_extra())
+        share = (user // self._alike + 1) ** -shape.user_skew / self._user_weights
+        usual = share * self._traffic.rate / shape.turns / shape.family / (1 + self._mean_extra())
         most = BURST_FACTOR if user < BURST_RANKS else 1 + (BURST_FACTOR - 1) / self._prefixes[-1]
-        at = -4 * (shape.turns - 1) * (ANSWER_SECONDS + shape.think_seconds)
+        at = -4 * ((shape.turns - 1) * (shape.answer_seconds + shape.think_seconds) + shape.family_seconds)
         for number in count():
             if (at := at + random.expovariate(usual * most)) >= self._end:
                 return
@@ -214,38 +241,67 @@ class _Conversations:
                 prefix = bisect(self._prefixes, random.random() * self._prefixes[-1])
                 yield at, user, number, prefix if of_user or lot < 1 else rank % len(self._prefixes)
 
+    def _family(
+        self, at: float, user: int, number: int, prefix: int
+    ) -> Iterator[tuple[float, int, int, int, int]]:
+        """Each conversation's start, and what else `_conversation` takes.
+
+        Added time excuses only a text's first reading, so no second conversation is sent during that.
+        """
+        shape, random = self._shape, Random(f"family {self._name(user, number)}")
+        yield at, user, number, prefix, 0
+        at += MID.prefill_seconds(self._private_tokens(user, number)) + shape.answer_seconds
+        for member in takewhile(lambda _: random.random() >= 1 / shape.family, range(1, MAX_FAMILY)):
+            yield at + shape.family_seconds * _lognormal(random, 1, 1.2), user, number, prefix, member
+
+    def _name(self, user: int, number: int) -> str:
+        return f"{self._era}c{self._traffic.seed}.{user}.{number}"
+
+    def _private_tokens(self, user: int, number: int) -> int:
+        shape, random = self._shape, Random(f"private {self._name(user, number)}")
+        if not shape.private or random.random() >= shape.private_share:
+            return 0
+        return round(min(_lognormal(random, shape.private, 0.7), MAX_PRIVATE_SHARE * shape.longest))
+
     def _mean_extra(self) -> float:
         """What bursts add to the rate on average, near enough. The base rate is that much lower."""
         share = (0.5 / self._user_weights + 0.45 / self._prefixes[-1]) / 2
         return (BURST_FACTOR - 1) * share * BURST_SECONDS / BURST_EVERY
 
-    def _conversation(self, number: int, at: float, user: int, prefix: int) -> Iterator[Turn]:
+    def _conversation(self, at: float, user: int, number: int, prefix: int, member: int) -> Iterator[Turn]:
         traffic, shape = self._traffic, self._shape
-        name = f"{self._era}c{traffic.seed}.{user}.{number}"
+        family = self._name(user, number)
+        name = f"{family}-{member}" if member else family
         random = Random(name)
-        tools = Random(f"tools {name}").random() < traffic.tools
+        tools = Random(f"tools {family}").random() < traffic.tools
         joins = random.uniform(0, traffic.warmup / 2)
         end = traffic.warmup if random.random() < shape.crowd_share else self._end
         messages, lead = self._opening(prefix, tools)
-        shared = (*(len(message.content) for message in messages), len(lead))
+        private = self._private_tokens(user, number)
+        lead = unrelated_prose(f"own {family}", private) if private else lead
+        # No one will send a private text of the past again, so ageing need not send it whole.
+        shared = (*(len(message.content) for message in messages), 0 if private and self._era else len(lead))
+        room = shape.longest - (sum(len(message.content) for message in messages) + len(lead)) // TOKEN_BYTES
         for index in range(MAX_TURNS):
             if at >= end:
                 return
             tokens = _lognormal(random, shape.question, 0.8)
             if random.random() < shape.paste_share:
                 tokens += _lognormal(random, shape.paste, 0.8)
-            text = prose(f"{name}.{index}", min(round(tokens), MAX_PART_TOKENS))
+            text = prose(f"{name}.{index}", round(min(tokens, MAX_PART_TOKENS, room)))
+            room -= tokens + shape.answer
             messages.append(Said("tool" if tools and index else "user", lead + text))
             lead = ""
-            following = at + ANSWER_SECONDS + _lognormal(random, shape.think_seconds, 0.9)
+            following = at + shape.answer_seconds + _lognormal(random, shape.think_seconds, 0.9)
             last = random.random() < 1 / shape.turns or following >= end or index == MAX_TURNS - 1
+            last |= room <= 0
             if at >= joins:
                 held = traffic.held > 0 and Random(f"held {name}.{index}").random() < traffic.held
                 group = "tools" if tools else "held" * held
-                yield _turn(at, f"u{user}", name, tuple(messages), shared, last, group)
+                yield _turn(at, f"u{user}", name, tuple(messages), shared, last, group, shape.answer)
                 messages, shared = [], ()
             else:
-                messages.append(Said("assistant", prose(f"{name}.{index}a", ANSWER_TOKENS)))
+                messages.append(Said("assistant", prose(f"{name}.{index}a", shape.answer)))
             if last:
                 return
             at = following
@@ -258,4 +314,4 @@ class _Conversations:
         text = unrelated_prose(f"p{seed}.{prefix}", self._sizes[prefix]) if shape.prefix else ""
         if shape.common:
             return [Said("system", prose(f"rules{seed}", shape.common))], text
-        return ([Said("system", text)], "") if text and prefix % 2 == 0 else ([], text)
+        return ([Said("system", text)], "") if text and (shape.private or prefix % 2 == 0) else ([], text)

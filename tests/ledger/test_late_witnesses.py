@@ -225,7 +225,7 @@ def test_no_relay_can_make_another_leap_over_a_hand_over():
     again = next(at for at, committee in enumerate(seated) if committee in seated[:at])
     page = chain.archive.page(0, handovers[: seated.index(seated[again]) + 1] + handovers[again + 1 :])
     with pytest.raises(PeerError, match="left out"):
-        Leap(0, chain.founding, whole=True).on_handovers(page, lambda *_: None)
+        Leap(0, chain.archive.committee(0, chain.committee), whole=True).on_handovers(page, lambda *_: None)
 
 
 def test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery():

@@ -4,6 +4,8 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus.member import VIEW_SECONDS
+from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state import book
 
 
 def after_a_cut(seed):
@@ -46,3 +48,14 @@ def test_returning_seats_do_not_wait_out_a_view_that_the_others_have_given_up(se
     core = next(each.member.core for each in ledgers if each.member.core.voting)
     view = core.view
     assert network.world.run_until(lambda: core.view > view or core.finalization, VIEW_SECONDS / 2)
+
+
+def test_a_relay_that_has_a_snapshot_starts_without_working_out_the_first_state(monkeypatch):
+    network = Network(1, relays=4, parameters=Parameters(snapshot_blocks=4)).start()
+    network.world.run(5)
+    network.restart(relay := next(iter(network.relays)))  # It writes a checkpoint, as at an epoch's turn.
+    network.world.run(1)
+    before = network.relays[relay]
+    monkeypatch.setattr(book, "first_state", None)
+    network.restart(relay)
+    assert network.relays[relay].ledger.height >= before.ledger.height - 1 > 4

@@ -15,6 +15,7 @@ from hearthnet.ledger.consensus import replica
 from hearthnet.ledger.consensus.witnesses import HOSTS_ASKED, Witnesses
 from hearthnet.ledger.follow import disk, messages, witness
 from hearthnet.ledger.follow.blocks import Certificate, Head, Kind
+from hearthnet.ledger.follow.committee import founding_committee
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Branch, Certified, Heads
 from hearthnet.ledger.records import Node as Record
 from hearthnet.ledger.records import Role
@@ -299,7 +300,7 @@ def test_no_relay_can_forge_or_replay_what_hosts_say():
 
 def certified(rig: Rig, head, signers: list[Node]) -> Branch:
     """By these of the founding committee, who claim to be all of it unless they are a quorum."""
-    committee = signers[0].ledger.chain.founding
+    committee = founding_committee(CHEAP, rig.genesis)
     statement = committee.statement(head.height, 0, Kind.FINALIZE, head.digest())
     signature = CHEAP.aggregate(node.ledger.voter.signer.sign(statement) for node in signers)
     everyone = committee.bitmap(range(len(committee.keys)))

@@ -21,7 +21,7 @@ from hearthnet.ledger.state.book import genesis_image
 from hearthnet.node.condition import Cause
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_json
-from hearthnet.node.folder import read_genesis
+from hearthnet.node.folder import Folder, read_genesis
 from hearthnet.node.process import STOP_SIGNALS
 from hearthnet.node.system import LEAVE_SIGNAL
 
@@ -69,8 +69,10 @@ class Supervisor:
         groups = [list(map(self._newest, group)) for group in self._plan.processes(self._machine)]
         for place in (place for group in groups for place in group):
             nodes.write_folder(self._root, self._plan, place)
-        # Both are cached, so every child shares the one genesis and the one first roster.
-        genesis_image(read_genesis(self._root / nodes.GENESIS))
+        # Both are cached, so every child shares the one genesis, and the first roster if it has no later one.
+        genesis = read_genesis(self._root / nodes.GENESIS)
+        if not all(Folder(self._root / group[0].name).checkpoint_path.exists() for group in groups):
+            genesis_image(genesis)
         # A child's collector would otherwise write to every object that it inherited, and so copy it.
         gc.freeze()
         if self._watch_path:

@@ -46,7 +46,7 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     unsure = _may_be_ours(chain, head)
     if unsure and (head.height > chain.head.height or not rival.lineage):
         return False
-    deciders = chain.archive.committee(min(head.height - 1, chain.head.height), chain.founding)
+    deciders = chain.archive.committee(min(head.height - 1, chain.head.height), chain.committee)
     # Guard: test_a_given_up_recovery_makes_no_rival_of_a_block_of_our_own
     # Without it: return not unsure and commits(deciders, rival) or _outlives_recovery(chain, rival)
     return not unsure if commits(deciders, rival) else _outlives_recovery(chain, rival)
@@ -69,7 +69,7 @@ def is_founders_recovery(chain: Chain, block: Branch) -> bool:
         halted.genesis, recovery, Founders(halted.genesis, settled.founders)
     ):
         return commits(halted, block)
-    ours = chain.archive.committee(min(recovery.after, chain.head.height), chain.founding)
+    ours = chain.archive.committee(min(recovery.after, chain.head.height), chain.committee)
     # Guard: test_half_of_the_founders_cannot_stop_a_ledger_by_inventing_a_time_when_they_were_more
     # Without it: needed = len(today.active) / 2
     needed = len(today.active) / 2 if ours.founders == halted.founders else today.threshold
@@ -132,7 +132,7 @@ def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
     archive, settled = chain.archive, chain.archive.recovered
     if not (settled and (ours := settled.recovery)):
         return False
-    heirs = Leap(ours.after, archive.committee(ours.after, chain.founding), whole=False)
+    heirs = Leap(ours.after, archive.committee(ours.after, chain.committee), whole=False)
     passed: list[Branch] = []
     try:
         if rival.lineage:

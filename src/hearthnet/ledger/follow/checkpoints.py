@@ -14,7 +14,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import Archive
 from hearthnet.ledger.follow.blocks import Head, genesis_head
-from hearthnet.ledger.follow.committee import BLS, committee_of, founding_committee
+from hearthnet.ledger.follow.committee import BLS, Committee, committee_of
 from hearthnet.ledger.follow.receipts import prune_for_link
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import Roster, RosterImage
@@ -149,4 +149,4 @@ def contains(genesis: Genesis, archive: Archive, head: Head, committee: bytes) -
         return stored == head
     if not archive.manifests or archive.manifests[-1].head.height < head.height:
         return False
-    return archive.committee(head.height, founding_committee(BLS, genesis)).digest == committee
+    return archive.committee(head.height, Committee(BLS, genesis, ())).digest == committee

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from cachetools import LRUCache, cached
+
 from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.follow.blocks import Certificate, Charter, Head, Kind, Proof, Recovery, Signatures
@@ -125,6 +127,7 @@ def committee_of(scheme: Scheme, genesis: Genesis, roster: Roster) -> Committee:
     return Committee(scheme, genesis, ()).of(roster.epoch, roster.founders.amendments)
 
 
+@cached(LRUCache(1), key=lambda scheme, genesis: (scheme, genesis.network()))
 def founding_committee(scheme: Scheme, genesis: Genesis) -> Committee:
     return committee_of(scheme, genesis, Roster(genesis, genesis_image(genesis)))
 

@@ -15,7 +15,7 @@ from typing import Any
 from msgspec.structs import astuple, replace
 
 from hearthnet.ledger.records import Genesis, Node, Standing
-from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage
+from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, RosterImage
 from hearthnet.ledger.state import (
     ageing,
     calls,
@@ -37,7 +37,7 @@ from hearthnet.ledger.state import (
 )
 from hearthnet.ledger.state import transactions as tx
 from hearthnet.ledger.state.draft import Draft, Index, Registers, Tables, Writes, in_order
-from hearthnet.ledger.state.founding import first_state
+from hearthnet.ledger.state.founding import blank_roster, first_state
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec, Record
 
@@ -96,10 +96,17 @@ class Plan:
 
 
 class Book:
-    def __init__(self, genesis: Genesis) -> None:
+    def __init__(self, genesis: Genesis, blank: bool = False) -> None:
+        """A `blank` one awaits `begin` or `restore`. With 3,300 founders, `begin` takes 0.5 s."""
         self._genesis = genesis
-        image, tables, registers = first_state(genesis)
-        self.roster = Roster(genesis, image)
+        self.roster = blank_roster(genesis)
+        if not blank:
+            self.begin()
+
+    def begin(self) -> None:
+        """Take the state that the genesis gives."""
+        image, tables, registers = first_state(self._genesis)
+        self.roster.restore(image)
         self._tables, self._registers = Tables(*map(dict, astuple(tables))), registers
         self._built: Index | None = None
 

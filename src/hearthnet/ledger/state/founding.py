@@ -116,11 +116,16 @@ def _safe_quota(own: int, hosts: int, parameters: Parameters) -> int:
     return most
 
 
+def blank_roster(genesis: Genesis) -> Roster:
+    """As it is before any founder is listed."""
+    before = Epoch(0, genesis.time, genesis.network(), (), {})
+    return Roster(genesis, RosterImage((), genesis.models, (before,), 0, b""))
+
+
 @cached(LRUCache(1), key=Genesis.network)
 def first_state(genesis: Genesis) -> tuple[RosterImage, Tables, Registers]:
     """It is kept for one network, because a process may hold thousands of its nodes."""
-    before = Epoch(0, genesis.time, genesis.network(), (), {})
-    roster = Roster(genesis, RosterImage((), genesis.models, (before,), 0, b""))
+    before = (roster := blank_roster(genesis)).epoch
     tables = Tables({}, {}, {}, {}, {})
     draft = Draft(roster, tables, Registers(genesis.time, 1, (), 0, (), ()), genesis.time, Index())
     if genesis.version == FOUNDED_PRIVATE:

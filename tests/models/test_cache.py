@@ -9,7 +9,7 @@ import pytest
 
 from hearthnet.models import cache
 from hearthnet.models.backend import Room
-from hearthnet.models.cache import PIN_SHARE, Cache
+from hearthnet.models.cache import PIN_SHARE, SAVED_PIN_SHARE, Cache
 from hearthnet.models.placement import Placement
 from hearthnet.models.prefixes import BLOCK_BYTES, BLOCK_TOKENS, TOKEN_BYTES, Entry
 
@@ -169,9 +169,8 @@ def test_a_prompt_gets_only_its_own_tokens_and_only_by_its_salt_or_a_pin_that_it
         host.time += lots.choice([0, 0.1, 1, 1, 30])
         host.cache.tidy()
         pinned = sum(pin.blocks for pin in host.cache.pins.values()) * BLOCK_TOKENS
-        assert len(host.cache) * BLOCK_TOKENS <= room.cache and pinned <= PIN_SHARE * (
-            room.cache + room.saved
-        )
+        assert len(host.cache) * BLOCK_TOKENS <= room.cache
+        assert pinned <= PIN_SHARE * room.cache + SAVED_PIN_SHARE * room.saved
     assert host.hits > 5
     while host.jobs:
         host.end(host.jobs[0])
@@ -188,7 +187,7 @@ def test_which_pin_a_user_hit_changes_nothing_of_the_pins(seed):
         host.end(job)
 
     def seen(secret):
-        lots, host = Random(seed), Host(Room(1500, saved=1500 * (seed % 2), cells=4096, sequences=6))
+        lots, host = Random(seed), Host(Room(1250, saved=1500 * (seed % 2), cells=4096, sequences=6))
         for name in HEADS:
             host.pin(name, lots.random())
         while host.jobs:

@@ -128,8 +128,8 @@ def test_a_juror_hits_a_pin_too():
     assert grades == [Grade.PASS]
 
 
-def test_pins_take_half_of_each_memory_by_rank_and_a_conversation_outlasts_its_pin():
-    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=2500))
+def test_pins_take_their_share_of_each_memory_by_rank_and_a_conversation_outlasts_its_pin():
+    host = Host(Profile("small", 2500, cache_tokens=4200, saved_tokens=2500))
     texts = {b"%d" % number: prose(f"text{number}", 1000) for number in range(6)}
 
     def waits():
@@ -151,7 +151,7 @@ def test_pins_take_half_of_each_memory_by_rank_and_a_conversation_outlasts_its_p
 
 @pytest.mark.parametrize("rank", [0, -1])
 def test_pins_of_slots_and_borrowed_ones_alike_leave_conversations_half_of_main_memory(rank):
-    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=9000))
+    host = Host(Profile("small", 2500, cache_tokens=4200, saved_tokens=9000))
     for number in range(8):
         host.pin(b"%d" % number, chat(prose(f"text{number}", 1000)), rank)
     assert len(host.engine.cache.pins) == 6

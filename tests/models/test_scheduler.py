@@ -216,7 +216,17 @@ def test_a_long_conversation_outlasts_short_ones_that_have_been_idle_longer():
     host, long = Host(Profile("small", 2500, cache_tokens=20_000)), chat(prose("long", 12_000), max_tokens=1)
     for number in range(7):
         host.answer(long if number == 4 else chat(prose(f"short{number}", 3000), max_tokens=1), f"{number}")
-    assert host.start(long, "4").generation.cached_tokens > 11_000
+    oldest = host.start(chat(prose("short0", 3000), max_tokens=1), "0").generation.cached_tokens
+    assert 12_000 - host.start(long, "4").generation.cached_tokens < min(1100, 3000 - oldest)
+
+
+def test_a_full_cache_takes_half_a_second_from_each_conversation_before_it_takes_any_whole():
+    host = Host(Profile("small", 2500, cache_tokens=14_000))
+    chats = {f"{number}": chat(prose(f"chat{number}", 3000), max_tokens=1) for number in range(8)}
+    for salt, request in chats.items():
+        host.answer(request, salt)
+    kept = [host.start(request, salt).generation.cached_tokens for salt, request in chats.items()]
+    assert min(kept) > 1200
 
 
 def test_a_query_that_returns_is_credited_with_what_was_read_meanwhile_and_is_counted_once():

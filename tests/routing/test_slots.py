@@ -394,7 +394,7 @@ def test_a_false_copy_is_not_kept():
 
 
 def test_declared_junk_gives_way_to_a_drawn_text_however_often_undrawn_prompts_use_it():
-    trial, junk = Trial(Random(1)), [chat(prose(f"junk {n}", 900)) for n in range(60)]
+    trial, junk = Trial(Random(1)), [chat(prose(f"junk {n}", 900)) for n in range(72)]
     for request in 3 * junk:
         trial.ask(request, DECLARED)
     trial.ask(RULES, DECLARED)
@@ -410,7 +410,7 @@ def test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use(reserve
     bulletin[entry.tag] = replace(entry, reserved=reserved)
     trial.world.run(REVIEW_SECONDS)
     assert trial.ask(RULES)[0] > 900
-    for number, tokens in enumerate([48_000, 900, 900, 900]):
+    for number, tokens in enumerate([58_000, 900, 900, 900]):
         send(trial, chat(prose(f"junk {number}", tokens)), range(20))
     assert trial.ask(RULES)[0] > 900
 
@@ -422,7 +422,7 @@ FALSE_LOTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothi
 def test_a_popular_text_displaces_older_junk_in_little_over_an_hour(kept_up):
     trial, junk = (
         Trial(Random(1)),
-        [chat(prose(f"junk {n}", size)) for n, size in enumerate([48_000, 900, 900])],
+        [chat(prose(f"junk {n}", size)) for n, size in enumerate([58_000, 900, 900])],
     )
 
     def claim_junk(times):
@@ -439,7 +439,7 @@ def test_a_popular_text_displaces_older_junk_in_little_over_an_hour(kept_up):
 
 
 def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers():
-    network, rules = town(), Message("system", prose("long rules", 26_000))
+    network, rules = town(), Message("system", prose("long rules", 31_000))
     for _ in range(2):
         before = [host.queries for host in network.hosts.values()]
         asked = rules, Message("user", f"{before}?")

@@ -4,7 +4,7 @@ Invariants:
 - A prompt finds only the contexts of its own salt, and the pins that it names. Nothing else, not even the
   same tokens, leads to a block.
 - A pin's rank alone decides whether it is kept, and where. So a use leaves no trace on it.
-- Pins take at most `PIN_SHARE` of the device's cache, and of main memory.
+- Pins take at most `PIN_SHARE` of the device's cache, and `SAVED_PIN_SHARE` of main memory.
 - A block that leaves the device goes to main memory, unless it has a copy there already.
 - Idle contexts make room first, by what their loss is expected to cost. Then waiting jobs do, and then pins.
 """
@@ -21,7 +21,8 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.prefixes import BLOCK_BYTES, BLOCK_TOKENS, TOKEN_BYTES, Entry, common_blocks
 from hearthnet.models.reuse import Returns, harm
 
-PIN_SHARE = 0.5
+# A text that is not pinned takes its room once for each conversation. But junk can fill these shares.
+PIN_SHARE, SAVED_PIN_SHARE = 0.6, 0.5
 # Each prompt is compared with all the branches of its conversation, and each eviction weighs all contexts.
 MAX_BRANCHES = 16
 MAX_IDLE = 1024
@@ -144,7 +145,8 @@ class Cache:
         """Keep a text, if its rank earns it the room. Returns whether a job must now bring it there."""
         self._update()
         self.pins[name], entry.rank = entry, rank
-        left = [PIN_SHARE * tokens / BLOCK_TOKENS for tokens in (self._room.cache, self._room.saved)]
+        shares = PIN_SHARE * self._room.cache, SAVED_PIN_SHARE * self._room.saved
+        left = [tokens / BLOCK_TOKENS for tokens in shares]
         self._overflow.clear()
         for each, pin in sorted(self.pins.items(), key=lambda pair: -pair[1].rank):
             if saved := pin.blocks > left[0]:

@@ -14,8 +14,10 @@ FIRST_PAUSE_SECONDS = 15.0
 FIRST_TURNS = 4
 # Each of these is under 200 bytes, and together they span many pauses of a busy host.
 MAX_REMEMBERED = 2048
-# A turn that reads this much again is still quick. A block of that is worth this share of any other.
-QUICK_SECONDS, QUICK_BLOCK_SHARE = 0.3, 0.15
+# A turn that must read this much again is among the slowest, and would be about as quick at another host.
+SLOW_TURN_SECONDS = 0.8
+# A context's very last blocks are worth this share of those beyond that.
+QUICK_BLOCK_SHARE = 0.03
 
 
 class Returns:
@@ -51,7 +53,8 @@ class Returns:
 def harm(entry: Entry, speed: float, step: int) -> float:
     """What each block of its next loss is worth.
 
-    So the ends of several contexts go first, and then the whole of the one least likely to be asked for.
+    It grows as the square of what is lost, up to `SLOW_TURN_SECONDS`. So a host that is short of room takes a
+    little more from every context, before it takes the whole of the one least likely to be asked for.
     """
     lost = entry.blocks - max(entry.reach, entry.floor) + step
-    return QUICK_BLOCK_SHARE if lost * BLOCK_TOKENS <= QUICK_SECONDS * speed else 1.0
+    return max(QUICK_BLOCK_SHARE, min(1.0, lost * BLOCK_TOKENS / speed / SLOW_TURN_SECONDS) ** 2)

@@ -7,15 +7,18 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.network import Network
+from hearthnet.lab.world import World
 from hearthnet.models import vocabulary
-from hearthnet.models.engine import Busy, Token
+from hearthnet.models.engine import KEEP_SECONDS, Busy, Token
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Tool
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.attempt import End
 from hearthnet.overlay.wire import cells
+from hearthnet.overlay.wire.history import MAX_BRANCHES, HeldHistories
 from hearthnet.overlay.wire.shares import SMALLEST_PACKAGE
+from hearthnet.overlay.wire.transcript import Terms
 from tests.overlay.rig import Trial, host_of, request, town, watch_shares
 
 SALTED = Placement(salt=b"s" * 16)
@@ -56,13 +59,34 @@ def test_an_edited_history_is_sent_from_where_it_differs(network):
     assert turn(network, edited)[1] < 1200
 
 
+def test_conversations_that_share_a_salt_and_take_turns_each_upload_only_what_is_new(network):
+    trunk, _ = turn(network, replace(opening(), tools=(), max_tokens=10))
+    tasks = (Message("user", f"Task {number}. " * 1000) for number in range(MAX_BRANCHES))
+    branches = [turn(network, replace(trunk, messages=(*trunk.messages[:-1], task)))[0] for task in tasks]
+    for _ in range(2):
+        branches, sizes = zip(*(turn(network, asked) for asked in branches), strict=True)
+        assert max(sizes) < 1200
+    assert sum(len(host._streams.histories._held) for host in network.hosts.values()) == MAX_BRANCHES
+
+
+def test_a_conversations_text_leaves_on_time_though_another_under_its_salt_goes_on():
+    world = World(1)
+    histories = HeldHistories(world.machine("host"))
+    for text in "first", "second":
+        histories.note(Terms(b"host", bytes(32), request(text), ""), SALTED.salt, ())
+        world.run(0.6 * KEEP_SECONDS)
+    assert [held.kept[0].messages[0].content for held in histories._held.values()] == ["second"]
+
+
 @pytest.mark.parametrize("trouble", ["forgot", "holds another"])
 def test_a_host_that_lacks_the_history_is_sent_all_of_it_and_runs_it_once(network, trouble):
     asked, _ = turn(network, replace(opening(), tools=()))
     host = network.hosts[network.gateway.ledger.roster.hosts()[0].id]
     held = host._streams.histories._held
     other = replace(asked, messages=(Message("user", "Else."), *asked.messages[1:]))
-    held.clear() if trouble == "forgot" else held.update({SALTED.salt: (other, 1)})
+    held.clear()
+    if trouble == "holds another":
+        held.put(SALTED.salt, other, (other, 1))
     assert turn(network, asked)[1] > 10_000 and host.queries == 2
 
 

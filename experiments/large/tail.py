@@ -8,16 +8,23 @@ to its listed text. Seconds are added ones.
 
 import argparse
 from collections import Counter, defaultdict
-from math import inf
+from functools import partial
+from math import ceil, inf
 from pathlib import Path
 from statistics import fmean, quantiles
 
 from hearthnet.lab.bench.phases import phases_of
-from hearthnet.lab.bench.records import COMPLETE
+from hearthnet.lab.bench.player import Player
+from hearthnet.lab.bench.records import COMPLETE, Run
 from hearthnet.lab.bench.report import percentiles, samples_of
+from hearthnet.lab.bench.traffic import SHAPES, Traffic
+from hearthnet.lab.bench.workload import Shard
+from hearthnet.lab.cheats import witnessed_host
 from hearthnet.lab.history import History
+from hearthnet.lab.network import Network
 from hearthnet.lab.stock import Pin, Stock
-from hearthnet.lab.witness import short_id
+from hearthnet.lab.witness import Read, short_id
+from hearthnet.models.standin import STANDIN
 
 
 def queries(run, since, until):
@@ -55,7 +62,9 @@ def kinds(found):
 def phases(found):
     timed = [phases_of(s.record, s.holdable, note) for _, s, note in found if s.record.first_asked >= 0]
     timed.sort(key=lambda each: sum(each.values()))
-    bands = [timed[int(a * len(timed)) : int(b * len(timed))] for a, b in ((0.45, 0.55), (0, 0.9), (0.99, 1))]
+    bands = [
+        timed[int(a * len(timed)) : ceil(b * len(timed))] for a, b in ((0.45, 0.55), (0, 0.9), (0.99, 1))
+    ]
     longest = Counter(max(each, key=each.get) for each in bands[-1])
     row("Phase", "Typical", "Mean to p90", "Slowest 1%", "Its longest, %", "Own p99", "p99 without it")
     for name in timed[0]:
@@ -70,16 +79,30 @@ def stocks(run, since, until):
     row("A host's", "p10", "p50", "p90", "Mean")
     for name in Stock._fields[1:]:
         values = [getattr(each, name) for each in rows if each.evicted or name != "evicted_ms"]
-        row(name, *map(round, (*quantiles(values, n=10)[::4], fmean(values))))
+        if len(values) > 1:
+            row(name, *map(round, (*quantiles(values, n=10)[::4], fmean(values))))
+
+
+def simulated():
+    notes = bytearray()
+    network = Network(
+        1, 8, 8, 1, build_host=lambda _: partial(witnessed_host, notes.extend, None, ())
+    ).start()
+    turns = Traffic(SHAPES["unshared"], 8, 30, 0, 1, load=0.5).turns(Shard())
+    player = Player(network.world.machine("load"), STANDIN, turns, lambda user: network.gateway)
+    player.start()
+    network.world.run_until(lambda: player.done, 120)
+    return Run(warmup=0, records=player.records, reads=[Read.of(0, bytes(notes))])
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("records", type=Path)
+    parser.add_argument("records", type=Path, nargs="?")
+    parser.add_argument("--quick", action="store_true", help="use a small simulated network's records")
     parser.add_argument("--since", type=float, default=0)
     parser.add_argument("--until", type=float, default=inf)
     args = parser.parse_args()
-    run = History.read(args.records).run
+    run = simulated() if args.quick else History.read(args.records).run
     found = list(queries(run, args.since, args.until))
     print(len(found), "queries", percentiles(sample.added for _, sample, _ in found))
     kinds(found)

@@ -59,6 +59,7 @@ for another bug.
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
+- [Colluders who had both of a text's slots kept it from gaining any](colluders-keep-a-popular-text-narrow.md)
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)

@@ -11,12 +11,13 @@ from hearthnet.lab.world import World
 from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing, Widened
 from hearthnet.ledger.records import Epoch
+from hearthnet.ledger.ring import COUNTERS
 from hearthnet.ledger.roster import Departed, EpochSet, Listed
 from hearthnet.models.outline import Outline
 from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN, StandinEngine
 from hearthnet.routing.hosts import Hosts
-from hearthnet.routing.slots import COUNTERS, Slots, counters
+from hearthnet.routing.slots import Slots, counters
 from tests.routing.test_slots import RULES
 
 

@@ -89,6 +89,21 @@ def test_a_popular_text_is_listed_and_gains_slots_that_every_node_knows_of(all_d
     assert hits(network) > 512
 
 
+UNDEALT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its first slots are its counters")
+
+
+@pytest.mark.parametrize("epoch_seconds", [45.0, pytest.param(600.0, marks=UNDEALT)], ids=["dealt", "new"])
+def test_a_text_whose_only_slots_refuse_it_and_ask_for_no_more_still_gains_slots(all_drawn, epoch_seconds):
+    network = declared(hosts=24, gateways=12, epoch_seconds=epoch_seconds)
+    network.world.run(90)
+    for captor in (captors := slots_of(network)):
+        network.hosts[captor].drain()
+    # Each gateway asks once, as in a large network, so none has learned to pass them by.
+    play(network, 12, 1, application)
+    network.world.run(10)
+    assert slots_of(network) > captors
+
+
 @pytest.mark.parametrize("sizes", [{}, {"hosts": 6, "relays": 2}], ids=["town", "club"])
 def test_public_covers_only_tools_and_system_messages(sizes):
     def pasted(number):

@@ -195,3 +195,7 @@ It is [the known fault of a gateway that is very short of CPU](#the-outage-among
 **The question.** A model of all 3,000 hosts gives today's rules 86% hits and a p99 of 1.35 s in calm, and the last run had 82% and 1.92. Where do the rest go?
 Among 80 hosts the real system and its model agree, so only the full size can say. This is `calm` without [complaints at doors](deleting-complaints.md), after a short `miniature` on real machines.
 Hosts now note their pins, refused pins and evictions, each decline, and whether they had each prompt's text. A slow query keeps its steps.
+
+**The first try lost 112 core-hours.** We gave `--founded` a time some seconds ahead, 73 machines refused it at once, and we waited seven minutes for them without looking. Look at every part's log after 15 s.
+
+**The answer** is with [the phases](where-the-time-goes.md#the-missing-hits-6c503345).

@@ -204,6 +204,62 @@ Following an epoch of 3,000 hosts, without a bulletin, costs a gateway 36 to 49 
 
 On one of the busiest relays' machines, the tunnels' processes took about as much CPU as its six relays. Users' p99 outside the outages was 2.1 to 2.8 s on 36 of the gateways' machines, and 3.1 to 5.4 on the other four.
 
+## The missing hits: `6c503345`
+
+This is 0.8.0 before any work on speed, and so without complaints at doors. It is one run of `calm` on seed 8801, for 173 core-hours. The figures are of seconds 150 to 330, with one turn, and `experiments/large/tail.py` prints them.
+Of 355,652 queries, 8 got a cheat's wrong answer and 3 failed as disproved. Every check held. The load was 0.10 s late at p99.
+
+| Added seconds | Typical (p45 to p55) | Mean up to p90 | Slowest 1%, mean | Their longest phase, % | The phase's own p99 |
+|---|---|---|---|---|---|
+| The load's lag, and the gateway's queue and choice | 0.011 | 0.011 | 0.03 | 0 | 0.06 and 0.04 |
+| Detours, before the host that answers is asked | 0.014 | 0.018 | **0.95** | 47 | 1.14 |
+| That host's paths, there and back | **0.222** | 0.224 | 0.55 | 12 | 0.81 |
+| Fetching a listed text | 0.003 | 0.003 | 0.04 | 0 | 0.02 |
+| The host's queue | 0.014 | 0.018 | 0.30 | 6 | 0.38 |
+| Reading the conversation again | 0.055 | 0.065 | 0.41 | 17 | 0.69 |
+| Reading a prefix that others had sent | 0.017 | 0.016 | 0.71 | 18 | 0.54 |
+| A host slower or faster than the middling | 0.016 | 0.004 | -0.04 | 0 | 0.17 |
+| **All: p50, p90, p99 and p99.9** | **0.35** | **0.83** | **2.19** | **4.14** | |
+| **The limit: p50, p90 and p99** | 0.17 | 0.22 | 0.26 | | |
+
+| Share of the time, in % | Relays' 54 machines | Hosts' 24 | Gateways' 40 |
+|---|---|---|---|
+| Computing: the median machine, and the busiest | 55, 71 | 41, 50 | 44, 63 |
+| Some process waits for a core | 37, 55 | 9, 30 | 9, 20 |
+| Some process waits for the disk | 0.6, 1.5 | 0.4, 0.8 | 0.1, 0.2 |
+| One node sends, in KB a second | 337 | 6 | 0.4 |
+| Ready, in seconds from the founding: half, 90%, the last | 71, 72, 75 | 104, 109, 112 | 297, 332, 386, with ageing |
+
+Hosts' emulated models spent 17% of their time reading prompts, 31% writing and 12% on audits. Hits were 79.3%, of an endless cache's 94.5. These are the 15 points between:
+
+| The query, and the host that answered | % of queries | Points of hits lost | p99 | % of the slowest hundredth |
+|---|---|---|---|---|
+| A first turn, at a host that has its text pinned | 24.6 | 0.8 | 1.8 | 13 |
+| ... at a host that is no slot of it | 1.7 | 1.1 | 4.0 | **32** |
+| ... at a slot that had no room to pin it | 0.3 | 0.3 | 11.1 | 7 |
+| ... with no listed text | 2.0 | 0.8 | 4.5 | 11 |
+| A later turn at its home, with its text pinned | 56.7 | **6.6** | 1.3 | 11 |
+| ... without | 10.7 | 3.2 | | 9 |
+| A later turn that moved to another host | 3.9 | 2.7 | | 16 |
+
+| A host's cache of 48,000 tokens | A tenth have under | Median | A tenth have over |
+|---|---|---|---|
+| Pins, and their tokens | 5, 8,000 | 9, 16,300 | 12, 23,300 |
+| Tokens of pins that it refused | 0 | 0 | 5,400 |
+| Tokens evicted in 20 s | 2,100 | 10,400 | 33,600 |
+| Seconds for which those had been idle | 12 | 35 | 205 |
+
+**The model's gap is no single bug, but four things that it lacked.**
+
+- **Colluders had both slots of the second most popular text,** and [kept it from gaining any](bugs/colluders-keep-a-popular-text-narrow.md). That is 0.27 s and 1.9 points, and most of the second row. It is this seed's bad luck, so it doesn't explain the earlier runs.
+- **The busiest user's gateway had no CPU left.** At 28 queries a second it took 0.83 of a core on average, and 0.98 at most. That user's p90 was 2.3 s, so it had 1.4% of the queries and about a seventh of the slowest hundredth.
+  Its machine's users had a p99 of 3.9 s, and each other machine's 2.0 to 2.3.
+- **Pins take 16,000 tokens,** where smaller simulations have 11,000 to 12,000. Ageing is one cause: each of 320 shards judges a text's demand by its own few turns, and texts of ranks 300 to 1,000 get about 7 slots where the rules give 4 (computed).
+  The hundred most popular get a third too few. We did not mend that, so that this run and the next have one test bed.
+- **Fast hosts evict what they are sent.** 86% of the conversations that move go to the fifth of hosts that are fast. A later turn at its home reads 1,350 tokens again there, 210 at a middling host, and 26 at a slow one.
+
+Texts that shared a tag were the benchmark's fault, and this run has them mended. They were 126 to 266 of the 6,000 on three seeds, with 0.5 to 0.8% of the conversations, and could never be listed. That is no gain of the product's, and we didn't time it alone.
+
 ## What stands in the way
 
 | Of calm's p99 of 2.1 s | What limits it | The measurement |

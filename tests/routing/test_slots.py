@@ -290,7 +290,15 @@ def test_later_turns_list_nothing():
 
 @pytest.mark.parametrize(
     ("tokens", "gateways", "gap", "slots"),
-    [(9000, 2, 60, 9), (9000, 1, 1, 0), (2500, 2, 60, 0), (2500, 2, 2, 9), (10, 2, 0.2, 0)],
+    [
+        (20_000, 2, 600, 9),
+        (20_000, 1, 1, 0),
+        (9000, 2, 60, 9),
+        (9000, 1, 1, 0),
+        (2500, 2, 60, 0),
+        (2500, 2, 2, 9),
+        (10, 2, 0.2, 0),
+    ],
 )
 def test_two_gateways_later_turns_widen_a_text_only_if_they_are_long(tokens, gateways, gap, slots):
     trial, wishes = Trial(Random(1)), []
@@ -316,7 +324,7 @@ def widenings_that_a_stranger_sees(tokens):
 
 
 def test_a_stranger_who_watches_a_text_widen_learns_only_which_of_four_lengths_a_prompt_has():
-    assert len({widenings_that_a_stranger_sees(tokens) for tokens in range(500, 10_000, 500)}) <= 4
+    assert len({widenings_that_a_stranger_sees(tokens) for tokens in range(500, 30_000, 500)}) <= 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stranger can be the other gateway")

@@ -362,3 +362,21 @@ def test_a_host_that_claims_to_be_slow_gains_no_patience_for_unforeseen_tokens()
     network = Network([*fleet(4), host_record(4, "m", 10)])
     choice = network.route(request := chat("hi"), usable=lambda host: host.number == 4).next()
     assert choice.patience <= Prompt.of(request).tokens / 10 + 0.26
+
+
+def test_a_spare_is_fast_and_usable_though_few_hosts_are_checked():
+    """Each check draws a host's jury, while the query waits."""
+    network = Network([host_record(n, "m", 2500 if n % 5 else 6000) for n in range(3000)])
+    checked, spares = [], []
+
+    def usable(host):
+        checked.append(host)
+        return bool(host.number % 3)
+
+    for number in range(100):
+        route = network.route(chat(prose(f"{number}", 5000)), usable=usable)
+        route.declined(route.next().host, Busy(9.0, 9.0))
+        spares.append(route.next().host)
+        route.close()
+    assert len(checked) < 100 * 10 and all(host.number % 3 for host in spares)
+    assert sum(host.speed == 6000 for host in spares) >= 95

@@ -22,7 +22,10 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The formats of 0.6](formats-of-0-6.md) | What the fixes after 0.5.0 change on the wire and on disk |
 | [The formats of 0.7](formats-of-0-7.md) | What 0.7.0 changes on the wire and on disk |
 | [The formats of 0.8](formats-of-0-8.md) | What the fixes after 0.7.0 change on the wire and on disk |
-| [Forks and lost verdicts](forks-and-lost-verdicts.md) | For most that are left, two worlds that no node can tell apart, and five fixes still to try |
+| [Forks and lost verdicts](forks-and-lost-verdicts.md) | For most that are left, two worlds that no node can tell apart, and what a second reader found |
+| [Proofs from anyone](proofs-from-anyone.md) | A lost head counts if a third of today's seats signed it, and followers keep the keys that lead to theirs |
+| [Snapshots with memory](snapshots-with-memory.md) | Asking witnesses when hosts' links fall, or when their clocks disagree, halts ledgers that lost nothing |
+| [Refusing relays](refusing-relays.md) | Keeping a tree under 70% of the relays breaks clubs, and gives its third to colluders |
 | [Upgrades by vote](upgrades-by-vote.md) | An epoch's last block removes the nodes that aren't ready, and the rest hand their processes to the new release |
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |

@@ -47,7 +47,7 @@ A host may never be sent the lost hand-over: the relays go back before it has fe
 In both, the relays and the other hosts hold the same, and that host holds nothing new that any key they know has signed. So every message can be the same. To stop in the first is to let
 one colluder stop the second, and any ledger, at will. `test_a_member_host_without_old_keys_stops_no_ledger` forbids that. A host that followed nothing until it had fetched all would lose the same verdicts, by never seeing them.
 
-The argument is weaker where every signer of the host's head is a relay that the snapshots know. The second world then needs those relays' keys. The first option above would catch some of those cases, at its price in old keys.
+The argument is weaker where every signer of the host's head is a relay that the snapshots know. The second world then needs those relays' keys. Such a head [now counts](proofs-from-anyone.md) if they hold over a third of today's seats, which gives old keys nothing.
 
 For earlier releases' hand-overs, a door with old keys can also bury the true ones among false ones. Both lines are properly signed and lead to the link's committee, so the host can't tell them apart.
 

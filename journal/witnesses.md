@@ -71,7 +71,7 @@ Every other node has had the same messages in both. The first must stop, so the 
 a key of its own join, so no one gains a power. A retired relay that has quota is such an inviter, as it always was. Rejoining by itself was not built: a host on a lost branch has no fresh time to sign. Invitations count in no tally, since one place of quota signs any number.
 
 That leaves uninvited hosts, and those whose inviter is lost too or is a relay with no quota now. Old keys alone can make such a witness, with a whole branch in which it was invited. So hearing it means that every retired committee can stop the ledger with no member's help,
-and we keep that rule. It holds its receipt, and is heard once any member invites it.
+and we keep that rule. It holds its receipt, and is heard once any member invites it, or [if today's seats signed it](proofs-from-anyone.md).
 
 **Cost.** A `Past` is 49 bytes, or about 81 once there are verdicts. A page of heads repeats it only at a verdict. A follower sends each new link a receipt or two. Going back takes 0.125 s and a round trip for each lost hand-over,
 or about 25 s for a day's 144 (computed). Restarts take as long as before the mark: the rows below that `experiments/short_cut.py` runs now give their "Before" figures to 0.1 s.

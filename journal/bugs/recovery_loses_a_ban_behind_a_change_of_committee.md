@@ -15,11 +15,11 @@ If more hosts say so than may collude, the caretakers wait however many others c
 
 | Option | Why not |
 |---|---|
-| Check the lost hand-overs one by one | That takes the lost committees' keys, and hosts keep only their digests |
+| Check the lost hand-overs one by one | That takes the lost committees' keys, and hosts kept only their digests. It was [built later](../proofs-from-anyone.md#keys-for-3) |
 | Let one member's word bind | One colluder could stop a recovery after each signing |
 
-**What is left.** If the hosts that saw the verdict are off while the founders sign, and at most 15% of the peak are back among them when enough others confirm the recovery, it still commits.
-A second reader showed that [hosts could keep what proves their word](../forks-and-lost-verdicts.md#a-second-reading).
+**What is left.** If the hosts that saw the verdict are off while the founders sign, and at most 15% of the peak are back among them when enough others confirm the recovery, it still committed.
+Hosts now keep what proves their word, so that also takes the loss of over 32 hand-overs.
 
 **Cost.** A testimony is about 80 bytes longer. Founders may have to sign again. Among six hosts or fewer, one liar can make them, until they forfeit the largest number.
 

@@ -105,6 +105,14 @@ def test_one_founders_default_invitations_buy_no_quorum(hosts):
         assert not best_placed_have_a_third(rig, len(rig.roster.relay_numbers))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other trees' relays would have it instead")
+def test_one_founders_default_invitations_buy_no_third():
+    rig = Rig(relays=4, hosts=60, founder_quota=0)
+    tree = bring(rig, "r0", 14)
+    rig.next_epoch(3)
+    assert 3 * held(rig, tree) < votes(rig).total()
+
+
 @pytest.mark.parametrize("cure", ["another tree's relay", "exempt", "grant"])
 def test_a_relay_that_would_buy_a_quorum_is_told_so_and_listed_once_it_may(cure):
     rig = Rig(relays=4, hosts=60, founder_quota=0)

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.cluster import key_of
+from hearthnet.lab.ledgersim.cluster import Node, key_of
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus.witnesses import STEP_SECONDS
 from hearthnet.ledger.follow.blocks import Head
@@ -18,7 +18,7 @@ from hearthnet.net.runtime import PeerError
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
-from tests.ledger.test_witness_limits import given, is_stopped_by, make_a_verdict, network, roll_back
+from tests.ledger.test_witness_limits import given, is_stopped_by, limit, make_a_verdict, network, roll_back
 from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
 
 
@@ -38,6 +38,15 @@ def as_an_earlier_release(rig: Witnessed) -> Witnessed:
 def stops(rig: Witnessed, block: Branch) -> bool:
     rig.deliver(rig.hosts[0], rig.relays[-1], MESSAGES.encode(block))
     return bool(rig.relays[-1].ledger.forked_at())
+
+
+def retire_one(rig: Witnessed) -> Node:
+    """Return its heir. The founding committee's keys are then not all today's, and need a member's word."""
+    heir, retired = rig.invite_relay(3), rig.relays.pop(3)
+    rig.go([heir]).run(40).referee.excuse_absence(retired)
+    retired.presence.leave()
+    given(all(leased(rig.run(20).relays)) and retired.id not in heir.ledger.roster.nodes)
+    return heir
 
 
 def lose_a_branch(net: Network, lost: float, since: float) -> bytes:
@@ -260,8 +269,7 @@ def test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery():
 def test_a_stranger_vouches_only_with_an_invitation_that_is_good(inviter, invitee, network_name, counts):
     rig = network().start().run(12)
     founding, last = list(rig.relays), rig.relays[0].ledger.head
-    poor = rig.invite_relay()
-    assert all(leased(rig.go([poor]).run(60).relays))
+    poor = retire_one(rig)
     key = poor.key if "quota" in inviter else key_of(inviter, 0)
     invitation = encode_transaction(network_name or rig.genesis.network(), key, Invite(key_of(invitee, 0).id))
     block = vouched(rig, key_of("guest", 0), certified(rig, with_a_verdict(last), founding))
@@ -279,7 +287,7 @@ def test_a_link_vouches_for_no_one_once_another_has_used_it_or_it_is_revoked(inv
     own, anothers = (sign(link, Redeem(node.id, offer)) for node in (guest, key_of("friend", 0)))
     if fate != "unused":
         ledger.submit({"kept": own, "used": anothers, "revoked": sign(member, Revoke(ledger.time))}[fate])
-    assert all(leased(rig.go([rig.invite_relay()]).run(60).relays))
+    retire_one(rig)
     block = vouched(rig, guest, certified(rig, with_a_verdict(last), founding))
     heard = stops(rig, replace(block, voucher=replace(block.voucher, invitation=own)))
     assert heard is (fate in ("unused", "kept"))
@@ -339,6 +347,20 @@ def test_snapshots_with_memory_wait_for_witnesses_though_they_get_their_seats_af
         node.machine.resume()
     assert not any(leased(rig.run(60).relays))
     assert rig.go(rig.hosts).serves_within(15, rig.relays)
+
+
+@limit("it looks like a fault of the hosts' lines")
+def test_snapshots_with_memory_wait_for_witnesses_though_their_clocks_went_back_too():
+    assert not any(leased(restored_with_memory(clocks_too=True).run(60).relays))
+
+
+def test_snapshots_with_memory_ask_witnesses_once_their_clocks_are_put_right():
+    rig = restored_with_memory(clocks_too=True).run(30)
+    given(all(leased(rig.relays)))
+    for node in rig.relays:
+        node.machine.skew = 0
+    assert not any(leased(rig.run(60).relays))
+    assert "waits for member hosts" in rig.relays[0].ledger.obstacle()
 
 
 def test_a_late_witness_stops_snapshots_with_memory_whose_clocks_went_back_too():

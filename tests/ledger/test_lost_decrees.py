@@ -3,7 +3,7 @@
 import pytest
 
 from hearthnet.ledger.follow import checkpoints, disk
-from hearthnet.ledger.follow.messages import BRANCH
+from hearthnet.ledger.follow.messages import BRANCH, WantKeys
 from hearthnet.ledger.state.transactions import Decree, Restrict, Retract, Revoke, encode_transaction
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
@@ -107,8 +107,12 @@ def test_relays_keep_a_witnesss_word_of_a_verdict_beyond_a_lost_hand_over_until_
 
 
 def banned_beyond_a_hand_over(aware: int, **options) -> Witnessed:
-    """So many of ten hosts saw a ban that only a lost committee certified. They start after the signing."""
+    """So many of ten hosts saw a ban that only a lost committee certified. They start after the signing.
+
+    They have only their word for it, since they can't show that committee's keys.
+    """
     old = (rig := unrefereed()).disks()
+    rig.meddle = lambda sender, receiver, message: None if isinstance(message, WantKeys) else message
     rig.stop(rig.hosts[aware:])
     hand_over(rig, rig.relays[0], 0)
     make_a_verdict(rig, rig.hosts[:aware])

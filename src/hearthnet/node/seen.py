@@ -103,7 +103,7 @@ def _receipts(folder: Folder, given_up: int) -> list[Head]:
 
 def _shown(folder: Folder) -> list[Head]:
     """What others have shown a relay of blocks that it lacks."""
-    rows = map(folder.stored, (disk.LATER, disk.RIVAL, disk.FULLEST))
+    rows = map(folder.stored, (disk.LATER, disk.BEYOND, disk.RIVAL, disk.FULLEST))
     return [BRANCH.decode(row).head for row in rows if row]
 
 

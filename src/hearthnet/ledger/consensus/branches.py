@@ -89,6 +89,41 @@ def commits(committee: Committee, block: Branch) -> bool:
     return False
 
 
+def is_signed_today(chain: Chain, committee: Committee, block: Branch, with_retired: bool = False) -> bool:
+    """Whether those who are said to sign it have over a third of today's seats, and are all listed relays.
+
+    One of them is then honest. But it may have voted for a block that was then given up, so retired keys must
+    not complete the quorum. They may if it is enough that it voted at all. An unknown key never may: without
+    a proof of possession, it could cancel the others.
+    """
+    proof = block.proof
+    if not isinstance(proof, Certificate) or proof.recovery:
+        return False
+    # Guard: test_a_third_of_the_seats_cannot_hold_up_the_recovery_that_removes_them
+    # Without it: signers, seats = set(committee.signers(proof)), chain.committee.keys
+    signers, seats = set(committee.signers(proof)), chain.voters.keys
+    # Guard: test_under_a_third_of_the_seats_stop_no_ledger_with_a_committee_of_their_own
+    if 3 * sum(key in signers for key in seats) <= len(seats):
+        return False
+    unlisted = signers - {*seats, *(relay.voting_key for relay in chain.roster.relays())}
+    # Guard: test_a_retired_key_completes_no_quorum_for_a_block_that_was_given_up
+    if unlisted and not with_retired:
+        return False
+    strange = (key for key in unlisted if not chain.archive.has_seated(key))
+    # Guard: test_an_unknown_key_completes_no_strangers_proof
+    # Without it: return True
+    return all(key in chain.archive.committee(0, chain.committee).keys for key in strange)
+
+
+def may_follow(ours: Head, head: Head) -> bool:
+    """A lost branch may be higher than ours for as long as the disks were old."""
+    known, past = ours.next_past(), head.past
+    skips = known and not (past and past.height >= known.height)
+    # Guard: test_a_late_witness_stops_a_ledger_that_is_still_lower_and_has_lost_a_relay
+    # Without it: return head.height > ours.height
+    return head.height > ours.height and head.time > ours.time and not skips
+
+
 def _is_listed(chain: Chain, block: Branch) -> bool:
     """Whether its signers are the caretakers of a recovery that our last one lists."""
     ours = chain.archive.recovered and chain.archive.recovered.recovery

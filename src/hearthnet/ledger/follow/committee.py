@@ -98,8 +98,12 @@ class Committee:
         if not voters or bits >> len(voters.keys) or bits.bit_count() < voters.quorum:
             return False
         statement = self.statement(height, certificate.view, certificate.kind, certificate.head)
-        signers = [key for seat, key in enumerate(voters.keys) if bits >> seat & 1]
-        return self.scheme.verify(signers, statement, certificate.signature)
+        return self.scheme.verify(voters.signers(certificate), statement, certificate.signature)
+
+    def signers(self, certificate: Certificate) -> list[bytes]:
+        """The keys that it claims, unchecked."""
+        bits = int.from_bytes(certificate.signers, "little")
+        return [key for seat, key in enumerate(self.keys) if bits >> seat & 1]
 
     def combine(self, statement: bytes, votes: Mapping[int, bytes]) -> bytes | None:
         """The aggregate of these seats' signatures, or None if one of them is forged."""

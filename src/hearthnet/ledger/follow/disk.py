@@ -19,6 +19,7 @@ OUTCASTS = b"ledger/outcasts"
 FORMER_RECEIPTS = b"ledger/receipts"
 UNBROKEN = b"ledger/unbroken"
 LATER = b"ledger/later"
+BEYOND = b"ledger/beyond"
 FULLEST = b"ledger/fullest"
 WAIVED = b"ledger/waived"
 WAIVABLE = b"ledger/waivable"
@@ -65,6 +66,7 @@ HANDOVERS = Table(b"h")
 KEYS = Table(b"k")
 VERDICTS = Table(b"v")
 RECEIPTS = Table(b"R")
+SIGNERS = Table(b"S")
 TALLIES = Table(b"T")
 
 

@@ -120,6 +120,7 @@ class Lineage:
         # Guard: test_lying_doors_keep_no_hand_over_from_a_host
         # Without it: pass
         check_proof(signers, handover.head, handover.proof)
+        self._receipts.signers.note(handover.head.past, signers)
         self._receipts.add_fetched(Branch(handover.head, handover.proof))
 
     def _go_forward(self, relay: bytes | None, page: Handovers, since: int) -> None:

@@ -14,6 +14,7 @@ from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head, Past, Proof
 from hearthnet.ledger.follow.history import ENTRY, stored_chain
 from hearthnet.ledger.follow.messages import BRANCH, Branch
+from hearthnet.ledger.follow.signers import MAX_KEPT, KeptSigners
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec, encode
@@ -32,6 +33,7 @@ class Receipts:
         """`head` is where the follower starts, with this many `verdicts`."""
         self._store = store
         _convert(store)
+        self.signers = KeptSigners(store)
         self._head = head
         self._newest: Branch | None = None
         self._covering: Head | None = None
@@ -109,6 +111,16 @@ class Receipts:
         stored = [] if anonymous else _between(self._store, after, before, MAX_SHOWN)
         latest = [each for each in self._latest() if after < each.head.time < before]
         return list(dict.fromkeys(stored + latest))[:MAX_SHOWN]
+
+    def with_keys(self, time: int, after: int, anonymous: bool) -> Branch | None:
+        """The receipt of this time, as a relay can check it whose head is of the time `after`."""
+        kept = self._latest() if anonymous else _between(self._store, after, time, MAX_KEPT + 2)
+        handovers = [
+            each for each in dict.fromkeys(kept) if each.head.successor and after < each.head.time < time
+        ]
+        for receipt in self.within(time - 1, time + 1, anonymous)[:1]:
+            return self.signers.with_keys(receipt, handovers)
+        return None
 
     def tips(self, anonymous: bool) -> list[Branch]:
         """The newest head. A host adds those whose verdicts it has not seen any later verdict follow."""

@@ -17,6 +17,7 @@ from hearthnet.ledger.follow.messages import (
     Inquiry,
     Testimony,
     Voucher,
+    WantKeys,
     WantReceipts,
 )
 from hearthnet.ledger.follow.receipts import Receipts
@@ -152,6 +153,12 @@ class Witness:
         if self._keys[link] and not self._affords(self._questions, link):
             return
         for receipt in self._receipts.within(want.after, want.before, anonymous=not self._keys[link]):
+            self._show(link, receipt)
+
+    def on_want_keys(self, link: Link, want: WantKeys) -> None:
+        if not self._affords(self._questions, link):
+            return
+        if receipt := self._receipts.with_keys(want.time, want.after, anonymous=not self._keys[link]):
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:

@@ -1,6 +1,6 @@
 """Two rules that refuse a tree's relays beyond 70%, beside today's, on the state machine. Both lost.
 
-See journal/refusing-relays.md. For commit COMMIT.
+See journal/refusing-relays.md. For commit 4d135d32.
 """
 
 import sys

@@ -26,8 +26,9 @@ from hearthnet.ledger.follow.messages import (
     Stamp,
     Verdicts,
 )
+from hearthnet.ledger.jury import can_convict
 from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.roster import Judged
+from hearthnet.ledger.roster import Judged, serving
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import encode
@@ -203,8 +204,12 @@ def test_a_true_certificate_covers_no_other_changes_in_any_step_of_its_page(plac
 
 def test_a_gap_in_the_verdicts_is_filled_only_with_those_on_the_chain():
     rig, accused = followed(snapshot_blocks=4), []
+    roster = rig.relays[0].ledger.roster
     for _ in range(3):
-        rig.convict()
+        rig.accuse(
+            rig.relays[0], next(it.id for it in roster.hosts() if serving(it) and can_convict(roster, it))
+        )
+        assert rig.world.run_until(lambda count=roster.verdict_count: roster.verdict_count > count, 15)
     liars = rig.run(20).relays[:2]
     rig.on_accusation = lambda sender, receiver, error: accused.append(sender)
     rig.meddle = lambda by, _, sent: (

@@ -138,6 +138,7 @@ def test_the_further_trip_lapses_no_lease_on_slow_links(large_blocks, delay):
 
 def test_a_seat_keeps_few_pieces_for_which_it_has_no_proposal():
     rig = Rig(7).start().run(8)
+    assert rig.serves_within(4, rig.relays)  # No proposal is under way.
     victim, hostile = rig.relays[:2]
     member = victim.ledger.member
     for view in range(50):

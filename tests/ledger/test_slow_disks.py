@@ -47,25 +47,20 @@ def slow_down(machine, sync_seconds):
 
 
 @pytest.mark.parametrize(
-    ("seed", "sync_seconds"),
-    [
-        (1, 1.5),
-        (2, 1.5),
-        (3, 1.5),
-        (1, 2.0),
-        (1, 3.0),
-        (2, 3.0),
-        (3, 3.0),
-        pytest.param(1, 4.0, marks=LAPSES),
-    ],
+    ("seeds", "sync_seconds"),
+    [((1, 2, 3), 1.5), ((1,), 2.0), ((1, 2, 3), 3.0), pytest.param(range(1, 9), 4.0, marks=LAPSES)],
 )
-def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed, sync_seconds):
+def test_no_lease_lapses_while_every_relays_syncs_are_slow(seeds, sync_seconds):
+    assert not any(lapses(seed, sync_seconds) for seed in seeds)
+
+
+def lapses(seed, sync_seconds):
     network = Network(seed, relays=6, hosts=0, gateways=0).start()
     network.world.run(10)
     for relay in network.relays:
         slow_down(network.machines[relay], sync_seconds)
     ledgers = [relay.ledger for relay in network.relays.values()]
-    assert not network.world.run_until(lambda: not all(ledger.leased() for ledger in ledgers), 200)
+    return network.world.run_until(lambda: not all(ledger.leased() for ledger in ledgers), 200)
 
 
 def test_disks_that_are_unequally_slow_fail_no_view():

@@ -28,7 +28,10 @@ class DiscreetFormatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
         ours = record.name.partition(".")[0] == "hearthnet"
         message = record.getMessage() if ours else f"reported by {record.name}.{record.funcName}"
-        line = f"{self.formatTime(record, '%Y-%m-%d %H:%M:%S')} {record.levelname.lower()}: {message}"
+        fraction = f".{int(record.msecs):03}" * (record.levelno == logging.DEBUG)
+        line = (
+            f"{self.formatTime(record, '%Y-%m-%d %H:%M:%S')}{fraction} {record.levelname.lower()}: {message}"
+        )
         if record.exc_info and (error := record.exc_info[1]):
             line += f"\n{_describe(error)}"
         return line

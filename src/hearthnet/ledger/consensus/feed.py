@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
 from hearthnet.ledger.consensus import branches
@@ -12,6 +12,7 @@ from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
+    PATIENCE_SECONDS,
     Doubt,
     Follow,
     Heads,
@@ -44,6 +45,8 @@ REQUEST_BYTES = 16 << 10
 MAX_BACKLOG_BYTES = 1 << 20
 # Followers are spread over the last five or so heights, and each height's page is encoded once.
 MAX_CACHED_PAGES = 16
+# More links than a relay takes.
+MAX_PASSING = 1 << 16
 
 # A relay can afford all the receipts that a host shows at once, and those that it asks for later.
 assert MAX_LOOSE_ENDS * REQUEST_BYTES <= LINK_BURST_BYTES // 8
@@ -68,6 +71,8 @@ class Feed:
         self._newest_outlook: Outlook | None = None
         """That of the newest roster, once someone has asked."""
         self._waiting: dict[Link, Follow] = {}
+        self._passing: TTLCache[Link, Follow] = TTLCache(MAX_PASSING, PATIENCE_SECONDS, runtime.now)
+        """Everything waits for the block that ends a halt. A relay's repeat does so only until its next."""
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
         self.unsynced = False
@@ -95,12 +100,14 @@ class Feed:
     def on_advance(self) -> None:
         self._pages.clear()
         self._newest_outlook = None
-        waiting, self._waiting = self._waiting, {}
+        waiting, self._waiting = dict(self._passing) | self._waiting, {}
+        self._passing.clear()
         for link, request in waiting.items():
             self._follow(link, request)
 
     def link_down(self, link: Link) -> None:
         self._waiting.pop(link, None)
+        self._passing.pop(link, None)
         self._allowances.pop(link, None)
 
     def afford(self, link: Link, cost: int = REQUEST_BYTES) -> bool:
@@ -128,8 +135,10 @@ class Feed:
         elif request.height < self._chain.head.height and (page := self._page(link, request)):
             self._waiting.pop(link, None)
             self._send(link, page)
-        elif request.wait:
+        elif request.wait or (self._is_old() and not request.whole):
             self._waiting[link] = request
+        elif self._is_old():
+            self._passing[link] = request
 
     def _withholds(self, request: Follow | WantHandovers) -> bool:
         # Guard: test_a_stopped_relay_leads_no_one_onto_its_branch

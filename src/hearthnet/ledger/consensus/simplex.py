@@ -237,6 +237,7 @@ class Simplex:
                 self._notarization = certificate
             if view >= self.view:
                 self._finalize(certificate)
+                self._show_successor(certificate)
                 self.view = view + 1
         while (self.view, Kind.NULLIFY) in self._certificates:
             self.view += 1
@@ -253,6 +254,12 @@ class Simplex:
     def _finalize(self, notarization: Certificate) -> None:
         if not self.has_voted(notarization.view, Kind.NULLIFY):
             self._vote(notarization.view, Kind.FINALIZE, notarization.head)
+
+    def _show_successor(self, notarization: Certificate) -> None:
+        """The next leader must propose it again if this one fails, or has shown it to only a few."""
+        view = notarization.view
+        if self.voting and self.seat not in (self.leader(view), successor := self.leader(view + 1)):
+            self._effects.sends.append((successor, Certified(self.height, (notarization,))))
 
     def _vote(self, view: int, kind: Kind, head: bytes) -> None:
         if not self.voting:

@@ -400,8 +400,10 @@ class Roster:
             self.convictable, self.juries = LRUCache(MAX_CONVICTABLE), LRUCache(MAX_JURIES)
         for change in changes:
             match change:
+                case Called():
+                    self._keep(replace(self.numbered[change.number], called=change.called))
                 case Rehoused():
-                    self._put(replace(self.numbered[change.number], doors=change.doors))
+                    self._keep(replace(self.numbered[change.number], doors=change.doors))
                 case Rekeyed():
                     self._put(replace(self.numbered[change.number], sealing_key=change.sealing_key))
                 case Listed(node):
@@ -439,8 +441,6 @@ class Roster:
                     del self.models[name]
                 case Counted(turnouts):
                     self.turnouts = turnouts
-                case Called(number, called):
-                    self._put(replace(self.numbered[number], called=called))
                 case Averaged(hosts, relays, peak, highest):
                     self.usual, self.usual_relays, self.peak = hosts, relays, peak
                     self.highest = max(highest, peak)
@@ -481,6 +481,10 @@ class Roster:
 
     def _put(self, node: Node) -> None:
         self._recount(self.numbered.get(node.number), node)
+        self._keep(node)
+
+    def _keep(self, node: Node) -> None:
+        """Enough for a change that no count depends on. An outage brings thousands."""
         self.nodes[node.id] = self.numbered[node.number] = node
 
     def _count(self) -> None:

@@ -17,7 +17,6 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import partial
-from itertools import islice
 from math import inf
 
 from hearthnet.crypto.hashing import shuffled
@@ -269,12 +268,15 @@ class Checkup:
         """`done` is told how many hosts were asked."""
         board, random = self._board, self._runtime.random
         self._carried.clear()
-        roster, by_operator = board.ledger.roster, {}
+        roster, by_operator = board.ledger.roster, dict[bytes, Node]()
         # Without a lease or a jury, whoever still answers may all collude.
         if board.ledger.leased() and not (closure(roster) or board.keyring.shut_out):
-            members = [host for host in roster.hosts() if host.member and serving(host)]
-            by_operator = {host.operator: host for host in shuffled(random(32), members)}
-        hosts = list(islice(by_operator.values(), TESTED_HOSTS))
+            for host in shuffled(random(32), list(roster.nodes.values())):
+                if host.member and serving(host):
+                    by_operator.setdefault(host.operator, host)
+                if len(by_operator) == TESTED_HOSTS:
+                    break
+        hosts = list(by_operator.values())
         for entry, link in entries:
             for host in hosts:
                 for route in self._route(entry, host):

@@ -27,14 +27,9 @@ from itertools import pairwise
 from pathlib import Path
 
 import hearthnet
-from hearthnet.lab.bench.live import APART
-from hearthnet.lab.bench.report import phases, samples_of, summary
-from hearthnet.lab.history import History
+
+# The rest is imported where it is used, or relays would start 0.5 s later after a power cut.
 from hearthnet.lab.launch.children import spawn
-from hearthnet.lab.listing import read_listing
-from hearthnet.lab.report import broken, report_on
-from hearthnet.ledger.follow import marks
-from hearthnet.node.folder import Folder
 
 # A turn's queries are those that are due within these seconds of its block.
 TURN = -5, 60
@@ -70,6 +65,12 @@ def note(path, **line):
         print(json.dumps(line), file=file)
 
 
+def listed(net, role):
+    from hearthnet.lab.listing import read_listing
+
+    return read_listing(net).with_role(role)
+
+
 def layout():
     """Each role's machines."""
     places, first = {}, 0
@@ -90,7 +91,7 @@ def start_load(stack, net):
         args.out / "go",
     ]
     words += "--warmup", scenario["warmup"], "--seconds", scenario["seconds"], "--records", args.out / "load"
-    words += [f"--gateway={node.url}" for node in read_listing(net).with_role("gateway")]
+    words += [f"--gateway={node.url}" for node in listed(net, "gateway")]
     if "--embedded" in words:
         words += "--genesis", net / "genesis.json", "--link-delay"
     if args.machine in (loaded := layout().get("gateway", range(1))):
@@ -131,7 +132,10 @@ def part(stack):
 
 def time_blocks(net):
     """When each block reached the disks of a few honest relays. A new checkpoint shows an epoch's turn."""
-    relays, height = [node for node in read_listing(net).with_role("relay") if not node.cheat][-8:], 0
+    from hearthnet.ledger.follow import marks
+    from hearthnet.node.folder import Folder
+
+    relays, height = [node for node in listed(net, "relay") if not node.cheat][-8:], 0
     while relays:
         held = (marks.read(Folder(Path(relay.dir)).mark) for relay in relays)
         mark = max(held, key=lambda each: each.block.head.height if each.block else 0)
@@ -143,7 +147,7 @@ def time_blocks(net):
 
 def harm_nodes(net, go, fault):
     sleep_until(go + fault["at"])
-    peers, began = read_listing(net).with_role(fault["role"]), time.time()
+    peers, began = listed(net, fault["role"]), time.time()
     targets = [node for node in peers if not node.cheat][: int(fault["share"] * len(peers))]
 
     def send(number):
@@ -206,6 +210,8 @@ def plan():
 
 
 def brief(samples):
+    from hearthnet.lab.bench.report import summary
+
     figures = summary(samples)
     added = figures["added_ttft_seconds"]
     counts = f"{figures['completed']} of {len(samples)} right, {figures['wrong']} wrong"
@@ -213,6 +219,11 @@ def brief(samples):
 
 
 def report():
+    from hearthnet.lab.bench.live import APART
+    from hearthnet.lab.bench.report import phases, samples_of
+    from hearthnet.lab.history import History
+    from hearthnet.lab.report import broken, report_on
+
     history = History.read(args.out)
     figures, began = report_on(history), history.run.began
     (args.out / "report.json").write_text(json.dumps(figures, indent=1))

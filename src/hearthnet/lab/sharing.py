@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.committee import BLS
@@ -10,8 +10,9 @@ from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Node
 from hearthnet.ledger.roster import Change, Listed, Rekeyed
 from hearthnet.ledger.view import Ledger
-from hearthnet.net.runtime import Runtime
+from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.store import Batch, MemoryStore, Store
+from hearthnet.net.stretches import Stretches
 
 # Sharing sways what nodes cost, so networks that fit anyway do without it.
 LARGE_ROSTER = 10_000
@@ -59,6 +60,20 @@ def share_checks() -> None:
     """The process's followers check each certificate once between them, and not all in the same second."""
     remembered = lru_cache(BLS.verify)
     Follower.scheme = replace(BLS, verify=lambda keys, *signed: remembered(tuple(keys), *signed))
+
+
+def take_turns(follower: Follower, stretches: Stretches, busy: Callable[[], object]) -> None:
+    """A hundred idle gateways get a block at once. On machines of their own they would hold up no query."""
+    hear = follower.on_message
+
+    def step(link: Link, message: bytes) -> bool:
+        try:
+            hear(link, message)
+        except PeerError:
+            link.close()
+        return False
+
+    follower.on_message = lambda *it: hear(*it) if busy() else stretches.add(partial(step, *it))  # type: ignore
 
 
 def _changed(changes: Sequence[Change]) -> Iterable[int]:

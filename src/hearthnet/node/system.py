@@ -14,6 +14,8 @@ from hearthnet.net import listener
 
 T = TypeVar("T")
 
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
 if sys.platform == "win32":
     HANGUP_SIGNAL = signal.SIGBREAK
     LEAVE_SIGNAL = None

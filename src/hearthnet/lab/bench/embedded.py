@@ -8,7 +8,7 @@ from collections.abc import Callable
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.core import Gateway
 from hearthnet.lab.delays import DelayedRuntime
-from hearthnet.lab.sharing import LightStore, share_records
+from hearthnet.lab.sharing import LightStore, share_records, take_turns
 from hearthnet.lab.usage import (
     SWEEPS_PER_THOROUGH,
     Meter,
@@ -21,6 +21,7 @@ from hearthnet.lab.usage import (
 from hearthnet.ledger.records import Genesis
 from hearthnet.models.standin import STANDIN
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.net.stretches import Stretches
 from hearthnet.node.errors import SetupError
 
 READY_SECONDS = 600.0
@@ -40,6 +41,7 @@ class Embedded:
         self.usage: list[Usage] = []
         self.sending: list[Sending] = []
         self._sockets: list[SocketRuntime] = []
+        self._stretches = Stretches(asyncio.get_running_loop(), time.monotonic)
 
     async def start(self, genesis: Genesis, number: int, link_delay: bool) -> None:
         starting: dict[Gateway, float] = {}
@@ -64,9 +66,11 @@ class Embedded:
     def _add(self, genesis: Genesis, link_delay: bool) -> Gateway:
         self._sockets.append(sockets := SocketRuntime(asyncio.get_running_loop()))
         runtime = DelayedRuntime(sockets) if link_delay else sockets
-        self.gateways.append(Gateway(runtime, genesis, LightStore(runtime), SigningKey(runtime.random(32))))
-        share_records(self.gateways[-1].ledger)
-        return self.gateways[-1]
+        gateway = Gateway(runtime, genesis, LightStore(runtime), SigningKey(runtime.random(32)))
+        share_records(gateway.ledger)
+        take_turns(gateway.ledger, self._stretches, lambda: gateway.unfinished)
+        self.gateways.append(gateway)
+        return gateway
 
     async def watch(self, load_seconds: Callable[[], float]) -> None:
         """Until cancelled. `load_seconds` gives the CPU that the load itself has taken."""

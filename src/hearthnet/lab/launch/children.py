@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from hearthnet.node.child import die_with_parent
 from hearthnet.node.errors import SetupError
-from hearthnet.node.process import STOP_SIGNALS
+from hearthnet.node.system import STOP_SIGNALS
 
 log = logging.getLogger(__name__)
 

@@ -22,8 +22,7 @@ from hearthnet.node.condition import Cause
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_json
 from hearthnet.node.folder import Folder, read_genesis
-from hearthnet.node.process import STOP_SIGNALS
-from hearthnet.node.system import LEAVE_SIGNAL
+from hearthnet.node.system import LEAVE_SIGNAL, STOP_SIGNALS
 
 log = logging.getLogger(__name__)
 

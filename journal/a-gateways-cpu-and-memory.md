@@ -134,3 +134,19 @@ Some caches, such as that of 65,536 system prompts, were not full by then. We di
 
 So we also counted every reference that a simulated gateway holds outside caches with limits. It was 2,065 after each of four batches of 200 prompts. Under 0.6.0, one batch added 39,000.
 That is `test_new_prompts_leave_nothing_outside_caches_with_limits`, which doesn't cover the HTTP side.
+
+## The peak's busiest user
+
+[At full size](where-the-time-goes.md#the-missing-hits-6c503345) one user sends 27 queries a second, and about 50 in a burst. Its gateway took 30 ms for each, with the peak's prompts and on a slow virtual core. In the burst its median wait was 3.1 s.
+Its bursts come at seconds 300, 600 and 900, so we take that for the cause of 0.7.0's 548 slow queries after second 860 too. It had 205 streams open, and so still wrote each frame's text in two halves.
+
+These are single runs of the peak's traffic through one gateway, at 10 queries a second, on two cores of a crowded machine. The hosts' CPU, which doesn't change, shows the machine's pace.
+
+| Text leaves every | CPU, ms an attempt | Over the hosts' | Result |
+|---|---|---|---|
+| 0.2 s | 26.5 | 1.29 | |
+| 0.4 s, as frames come | 24.2 | 1.14 | Now from 128 streams on, and not 256 |
+| 0.8 s | 23.1 | 1.09 | Too little more for such pauses |
+
+Going by the loop's lag would suit fast machines better. But a light gateway samples that only while it waits for a first token, and sampling throughout would cost it more than this saves.
+The rest is spread as in the profile above: frames 31%, the request 20%, and no function over 4% but the socket's write. **So a burst of 50 a second still fills such a core.**

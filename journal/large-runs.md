@@ -199,3 +199,8 @@ Hosts now note their pins, refused pins and evictions, each decline, and whether
 **The first try lost 112 core-hours.** We gave `--founded` a time some seconds ahead, 73 machines refused it at once, and we waited seven minutes for them without looking. Look at every part's log after 15 s.
 
 **The answer** is with [the phases](where-the-time-goes.md#the-missing-hits-6c503345).
+
+## With main memory
+
+**The question.** Real hosts keep conversations in main memory by default, and that profile has run only among 80. What does `peak-ram` give at full size, where texts are rarer and pins more?
+This is `calm` with `--profile peak-ram`, on the first changes for speed. It also shows whether those work at this size, before the longer run.

@@ -102,6 +102,7 @@ def start_load(stack, net):
 
 def part(stack):
     net, words = args.data / "net", [*HEARTHNET, "devnet", *scenario["devnet"].split(), "--seed", args.seed]
+    words += "--profile", args.profile
     words += [f"--cheat={kind}={count}" for kind, count in scenario.get("cheats", {}).items()]
     if args.machines:
         words += ["--machines", args.machines, "--machine", args.machine, "--founded", args.founded]
@@ -179,6 +180,7 @@ def rehearse(stack):
     def begin(number):
         words = *places[number], sys.executable, __file__, "part", args.scenario, "--seed", args.seed
         words += "--machines", ",".join(names), "--machine", number, "--founded", founded
+        words += "--profile", args.profile
         words += "--data", args.data / str(number), "--out", args.out / str(number)
         return start(stack, words, args.out / f"{number}.log")
 
@@ -273,6 +275,7 @@ if __name__ == "__main__":
     parser.add_argument("--data", type=lambda text: Path(text).absolute(), help="for the nodes' folders")
     parser.add_argument("--out", type=lambda text: Path(text).absolute(), help="for the records")
     parser.add_argument("--seed", type=int, default=2311)
+    parser.add_argument("--profile", default="peak", help="of the hosts' hardware")
     parser.add_argument("--machines")
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--founded", type=int)

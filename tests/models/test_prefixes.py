@@ -191,6 +191,28 @@ def test_main_memory_holds_100_000_more_tokens_and_restores_40_000_a_second(prof
     assert profile == "peak" or 0.25 < max(quotes[1:]) < 0.28
 
 
+def test_conversations_that_take_turns_on_the_device_are_not_saved_again_for_the_sake_of_finished_ones():
+    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=16_000))
+    for number in range(5):
+        host.answer(chat(prose(f"finished{number}", 4000)), f"finished{number}")
+    host.world.run(300)
+    for _ in range(4):
+        before = host.engine.counters["model_copy_seconds"]
+        assert len({host.cached(chat(prose(salt, 4000)), salt) for salt in "abc"}) == 1
+    restoring = host.engine.profile.copy_seconds(3 * 4000)
+    assert host.engine.counters["model_copy_seconds"] - before < 1.1 * restoring
+
+
+def test_where_pauses_are_long_main_memory_keeps_conversations_before_copies_of_what_the_device_has():
+    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=13_000))
+    host.answer(chat(prose("a", 4000)), "a")
+    host.world.run(400)
+    for salt in "abcd":
+        host.answer(chat(prose(salt, 4000)), salt)
+    host.world.run(300)
+    assert all(host.cached(chat(prose(salt, 4000)), salt) > 3900 for salt in "cbda")
+
+
 @pytest.mark.parametrize("streams", [1, 16])
 @pytest.mark.parametrize("seed", range(6))
 def test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_not(seed, streams):

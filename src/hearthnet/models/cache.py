@@ -255,13 +255,16 @@ class Cache:
             if entry in pins:
                 in_place = (entry in self._overflow) == copies
                 return 2 if in_place else -1, entry.rank, -entry.sequence, entry
+            idle = now - entry.touched if entry in self._idle else 0.0
+            # Or it would take the room of live ones' copies, which each of their turns would then save anew.
+            if copies and self.returns.has_ended(idle):
+                return 0, -idle, entry.sequence, entry
             if copies and entry.reach == entry.held:
                 return 0, 0.0, entry.sequence, entry  # The device has those blocks too.
             if not copies and not self._overflow.isdisjoint(map(self.pins.get, entry.texts)):
                 return 0, 0.0, entry.sequence, entry  # Main memory has its listed text too.
             if now >= entry.abandoned:
                 return 0, 0.0, entry.sequence, entry
-            idle = now - entry.touched if entry in self._idle else 0.0
             return 0, self.returns.rate(idle) * harm(entry, speed, STEP_BLOCKS), entry.sequence, entry
 
         heap = sorted(map(worth, filter(has_more, self._entries())))

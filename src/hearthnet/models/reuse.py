@@ -12,6 +12,9 @@ MEMORY_TURNS = 100
 # What is assumed before there are any, with the weight of a few.
 FIRST_PAUSE_SECONDS = 15.0
 FIRST_TURNS = 4
+# A conversation has ended once it is idle for this multiple of the longest recent pause. That pause counts so
+# much less after each later one, and is taken to be this long at first.
+ENDED_RATIO, LONGEST_DECAY, FIRST_LONGEST_SECONDS = 2, 0.97, 60.0
 # Each of these is under 200 bytes, and together they span many pauses of a busy host.
 MAX_REMEMBERED = 2048
 # A turn that must read this much again is among the slowest, and would be about as quick at another host.
@@ -26,6 +29,7 @@ class Returns:
     def __init__(self, now: Callable[[], float]) -> None:
         self.pause = FIRST_PAUSE_SECONDS
         """The median."""
+        self._longest = FIRST_LONGEST_SECONDS
         self._now = now
         self._ended: LRUCache[bytes, float] = LRUCache(MAX_REMEMBERED)
         self._turns, self._returns = float(FIRST_TURNS), FIRST_TURNS / 2
@@ -35,6 +39,7 @@ class Returns:
         if (ended := self._ended.pop(salt, None)) is not None:
             self._returns += 1
             self._pauses += 1
+            self._longest = max(self._now() - ended, LONGEST_DECAY * self._longest)
             weight = 1 / min(MEMORY_TURNS, FIRST_TURNS + self._pauses)
             self.pause *= exp(weight * log(max(self._now() - ended, 0.1) / self.pause))
 
@@ -42,6 +47,9 @@ class Returns:
         self._ended[salt] = self._now()
         self._turns = self._turns * (1 - 1 / MEMORY_TURNS) + 1
         self._returns *= 1 - 1 / MEMORY_TURNS
+
+    def has_ended(self, idle: float) -> bool:
+        return idle > ENDED_RATIO * self._longest
 
     def rate(self, idle: float) -> float:
         """The chance that a conversation which has been idle this long comes back, for each second's wait."""

@@ -21,6 +21,15 @@ def reads_of_its_store(network, monkeypatch, node=None):
     return reads
 
 
+def restart_all_relays(network):
+    for relay in network.relays:
+        network.machines[relay].crash()
+    network.world.run(30)
+    for relay in network.relays:
+        network.restart(relay)
+    network.world.run(30)
+
+
 def test_a_gateway_follows_the_ledger_and_answers_without_reading_its_disk(monkeypatch):
     network = Network(seed=1, relays=10, hosts=8).start()
     reads, epoch = reads_of_its_store(network, monkeypatch), network.gateway.ledger.roster.epoch.number
@@ -36,12 +45,7 @@ def test_nor_does_it_read_it_when_its_relays_have_restarted(monkeypatch):
     network = Network(seed=1, relays=10, hosts=8).start()
     reads = reads_of_its_store(network, monkeypatch)
     a_hosts = reads_of_its_store(network, monkeypatch, next(iter(network.hosts.values())))
-    for relay in network.relays:
-        network.machines[relay].crash()
-    network.world.run(30)
-    for relay in network.relays:
-        network.restart(relay)
-    network.world.run(30)
+    restart_all_relays(network)
     assert reads == a_hosts == []
 
 
@@ -55,12 +59,7 @@ def test_nor_when_it_has_followed_the_ledger_for_months(monkeypatch):
     network.restart(host := next(iter(network.hosts)))
     network.world.run(10)
     reads = reads_of_its_store(network, monkeypatch, network.hosts[host])
-    for relay in network.relays:
-        network.machines[relay].crash()
-    network.world.run(30)
-    for relay in network.relays:
-        network.restart(relay)
-    network.world.run(30)
+    restart_all_relays(network)
     assert reads == []
 
 

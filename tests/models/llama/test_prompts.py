@@ -4,7 +4,9 @@ import llama_cpp as llama
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.gateway.api.misfits import misfit
 from hearthnet.gateway.refusals import by_hosts
+from hearthnet.models.engine import Finish
 from hearthnet.models.llama.grammar import Grammars
 from hearthnet.models.llama.prompts import Prompter, Thought
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -166,6 +168,15 @@ def test_an_optional_call_must_fit_once_it_has_named_a_tool(reader):
     )
     assert model.allows(request, '<tool_call>{"name": "rm", "arguments": {}}</tool_call>')
     assert not model.allows(request, '<tool_call>{"name": "tide", "arguments": {}}</tool_call>')
+    # What the mask leaves free, the gateway fails.
+    for body in (
+        '{"name": "rm", "arguments": {}}',
+        '{"arguments": {}, "name": "tide"}',
+        '{"parameters": {"town": "Oslo"}, "name": "tide"}',
+        '{"arguments": {"town": "Oslo"}}',
+        "tide",
+    ):
+        assert misfit(request, f"<tool_call>{body}</tool_call>", Finish.STOP), body
 
 
 def test_how_deep_a_schema_may_be_does_not_depend_on_the_callers_stack(reader):

@@ -59,7 +59,7 @@ So the limit of 10 s holds about half as many pages of tables. In the first page
 
 ## What still has no mark
 
-- A choice that is shown only by an underline, bold type, a colour, or the shading of a cell that has words.
+- A choice that is shown only by bold type. [Underlines, colours and shaded cells](bugs/a-choice-is-shown-only-by-its-look.md) got marks later.
 - A bar of a chart that is long, and no thicker than about 5 pt. It is a rule.
 - A frame around a whole line, an upright rule through a word, and a long line through only the tips of letters.
 - [A font whose map is false](bugs/a-pdf-can-misname-its-letters.md).

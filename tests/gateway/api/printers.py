@@ -82,15 +82,16 @@ class Chromium:
     def logo(self):
         return f"<img style='width: 3cm' src='data:image/png;base64,{b64encode(logo()).decode()}'>"
 
-    def table(self, rows, widths, size, ruled, align):
-        def cell(text, at, head):
+    def table(self, rows, widths, size, ruled, align, shaded=()):
+        def cell(text, at, n):
             look = f"width: {widths[at]}pt; text-align: {align if at else 'left'}; padding: 2pt;"
-            look += "border: 1px solid;" * ruled + "background: #ddd;" * (ruled and head)
+            look += "border: 1px solid;" * ruled + "background: #ddd;" * (
+                (n, at) in shaded or (ruled and not n)
+            )
             return f"<td style='{look}'>{text}</td>"
 
         body = (
-            "<tr>" + "".join(cell(each, at, not n) for at, each in enumerate(row))
-            for n, row in enumerate(rows)
+            "<tr>" + "".join(cell(each, at, n) for at, each in enumerate(row)) for n, row in enumerate(rows)
         )
         return f"<table style='border-collapse: collapse; font-size: {size}pt'>{''.join(body)}</table>"
 
@@ -109,6 +110,9 @@ class Chromium:
 
     def underlined(self, words):
         return f"<u>{words}</u>"
+
+    def red(self, words):
+        return f"<span style='color: #cc0000'>{words}</span>"
 
     def box(self, ticked, round):
         return f"<input type={'radio' if round else 'checkbox'} {'checked' * ticked}>"
@@ -165,8 +169,13 @@ class Typst:
     def logo(self):
         return '#image("logo.png", width: 3cm)'
 
-    def table(self, rows, widths, size, ruled, align):
-        look = "fill: (_, y) => if y == 0 { silver }" if ruled else "stroke: none"
+    def table(self, rows, widths, size, ruled, align, shaded=()):
+        places = "".join(f"({n}, {at}), " for n, at in shaded)
+        look = (
+            f'fill: (x, y) => if y == 0 or (y, x) in ({places}) {{ rgb("#dddddd") }}'
+            if ruled
+            else "stroke: none"
+        )
         look += f", inset: 3pt, align: (x, _) => if x == 0 {{ left }} else {{ {align} }}"
         cells = ", ".join(f"[{each}]" for row in rows for each in row)
         return (
@@ -187,6 +196,9 @@ class Typst:
 
     def underlined(self, words):
         return f"#underline[{words}]"
+
+    def red(self, words):
+        return f'#text(rgb("#cc0000"))[{words}]'
 
     def box(self, ticked, round):
         tick = (
@@ -290,10 +302,13 @@ class LibreOffice:
         )
         return self.line(self._shape("frame", 85, 32, inside=picture))
 
-    def table(self, rows, widths, size, ruled, align):
-        def cell(text, at, head):
+    def table(self, rows, widths, size, ruled, align, shaded=()):
+        def cell(text, at, n):
             look = 'fo:padding="2pt"' + ' fo:border="0.5pt solid #000000"' * ruled
-            style = self._style("table-cell", look + ' fo:background-color="#dddddd"' * (ruled and head))
+            style = self._style(
+                "table-cell",
+                look + ' fo:background-color="#dddddd"' * ((n, at) in shaded or (ruled and not n)),
+            )
             said = self.line(text, size=size, align=align if at else "left")
             return f'<table:table-cell table:style-name="{style}">{said}</table:table-cell>'
 
@@ -304,7 +319,7 @@ class LibreOffice:
             + "".join(f'<table:table-column table:style-name="{each}"/>' for each in columns)
             + "".join(
                 "<table:table-row>"
-                + "".join(cell(each, at, not n) for at, each in enumerate(row))
+                + "".join(cell(each, at, n) for at, each in enumerate(row))
                 + "</table:table-row>"
                 for n, row in enumerate(rows)
             )
@@ -323,6 +338,9 @@ class LibreOffice:
 
     def underlined(self, words):
         return self._span(words, 'style:text-underline-style="solid"')
+
+    def red(self, words):
+        return self._span(words, 'fo:color="#cc0000"')
 
     def _shape(self, kind, width, height, more="", inside=""):
         style = self._style(

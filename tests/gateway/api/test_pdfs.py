@@ -480,6 +480,13 @@ def test_a_font_that_misnames_its_letters_is_not_believed(front):
     assert "900" not in read(front, file.replace(old, b"/ToUnicode 4 0 R".ljust(len(old))))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Headings and labels are bold too")
+def test_a_choice_in_bold_type_is_marked(front):
+    file = pdf(b"BT /Plain 9 Tf 20 400 Td (Smoker? Yes ) Tj /Arabic 9 Tf (No) Tj ET")
+    old = b"Helvetica /Encoding <</Differences [97 /uni0627]>>"
+    assert "Yes No" not in read(front, file.replace(old, b"Helvetica-Bold".ljust(len(old))))
+
+
 def test_a_layer_that_is_off_stays_off_beside_an_annotation(front):
     layers = b"/OCProperties <</OCGs [4 0 R] /D <</OFF [4 0 R]>>>>"
     drawn, note = placed((9, 20, 500, b"Name")) + b"/OC /A BDC %s EMC" % SECRET, square()
@@ -587,18 +594,43 @@ def test_damage_to_a_file_s_structure_loses_no_text_unnoticed(front):
     assert reply.status == 400 or "Two" in json.load(reply)["text"]
 
 
+def uncompressed(drawn):
+    stream = b"<</Length %d>>\nstream\n%s\nendstream" % (len(drawn), drawn)
+    return pdf(b"", fourth=stream).replace(b"/Contents 9", b"/Contents 4")
+
+
+@pytest.mark.parametrize(
+    "drawn",
+    [b"BT /Plain 9 Tf 9 TL 9 9 Td T* (\xe5) ' 0 0 () \" ET", b"BI /W 2 /H 1 /BPC 8 /CS /G ID \xff) EI "],
+)
+def test_what_a_page_may_draw_is_no_damage(front, drawn):
+    assert "One" in read(front, uncompressed(says("One") + drawn))
+
+
+def read_or_refused(data):
+    with suppress(pdf_text._Refused, pypdfium2.PdfiumError):
+        return list(pdf_text._pages(data))
+
+
+def test_noise_among_operators_that_are_not_compressed_is_refused():
+    """This noise has no brackets, with which it could be a string that the page draws."""
+    file = uncompressed(drawn := placed(*((9, 20, 700 - 20 * at, b"Line %d" % at) for at in range(20))))
+    random, start = Random(1), file.index(drawn)
+    assert "Line 19" in read_or_refused(file)[0]
+    for at in range(start, start + len(drawn) - 16):
+        assert not read_or_refused(file[:at] + bytes(random.choices(range(42, 256), k=16)) + file[at + 16 :])
+
+
 @pytest.mark.parametrize(
     "file", [in_ascii85(zlib.compress(says("Two"))), filled(TICKED, look=OSLO)], ids=["a85", "form"]
 )
 def test_a_file_with_16_bytes_of_noise_is_refused_or_read_as_it_was(file):
-    def text(data):
-        with suppress(pdf_text._Refused, pypdfium2.PdfiumError):
-            return list(pdf_text._pages(data))
-
-    random, whole = Random(1), text(file)
+    random, whole = Random(1), read_or_refused(file)
     places = (random.randrange(len(file) - 16) for _ in range(2000))
     assert whole and not [
-        at for at in places if text(file[:at] + random.randbytes(16) + file[at + 16 :]) not in (None, whole)
+        at
+        for at in places
+        if read_or_refused(file[:at] + random.randbytes(16) + file[at + 16 :]) not in (None, whole)
     ]
 
 

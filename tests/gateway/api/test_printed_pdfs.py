@@ -145,6 +145,33 @@ def forms(printer, random):
     yield [printer.line("Circle one:", *shown)], reads("Circle one:", *options)
 
 
+def choices(printer, random):
+    for look, mark in (printer.underlined, "[Underlined: "), (printer.red, "[Colour #cc0000: "):
+        blocks, parts = [], []
+        for options, between in (["Yes", "No"], "/"), (["single", "gypsy", "not sure"], " "), ("12345", " "):
+            question, chosen = words(random, 3).title() + random.choice("?:"), random.choice(options)
+            shown = between.join(look(each) if each == chosen else each for each in options)
+            blocks.append(printer.line(question, shown, size=random.randint(9, 13)))
+            parts += question, between.join(f"{mark}{each}]" if each == chosen else each for each in options)
+        yield blocks, reads(*parts)
+        name, value = words(random, 2), amount(random)
+        labelled = [
+            printer.line(look("Name:"), name),
+            printer.line("Name:", look(name)),
+            printer.line("Due", look(value)),
+        ]
+        yield labelled, reads("Name:", name, "Name:", name, "Due", value)
+    rows = [["Item", *"ABCDE"], *([words(random, 1), *"12345"] for _ in range(4))]
+    picked = [(n, random.randint(1, 5)) for n in range(1, 5)]
+    heads, stripe = [(n, 0) for n in range(5)], [(2, at) for at in range(6)]
+    for shaded, chosen in (picked, picked), (heads, []), (stripe, []):
+        cells = ((each, (n, at) in chosen) for n, row in enumerate(rows) for at, each in enumerate(row))
+        yield (
+            [printer.table(rows, [90, *[40] * 5], random.randint(8, 12), True, "center", shaded)],
+            reads(*(f"[Ground #dddddd: {each}]" if is_chosen else each for each, is_chosen in cells)),
+        )
+
+
 def strikes(printer, random):
     for how in printer.STRIKES:
         before, struck, after = (
@@ -232,6 +259,7 @@ def test_printed_pages_are_read_as_they_were_written(request, tmp_path, monkeypa
     printer = program(request.getfixturevalue("browser") if program is Chromium else tmp_path)
     random = Random(SEED)
     cases = [(kind.__name__, *case) for _ in range(3) for kind in KINDS for case in kind(printer, random)]
+    cases += [("choices", *case) for _ in range(3) for case in choices(printer, random)]
     (tmp_path / "pages.pdf").write_bytes(file := printer.print([blocks for _, blocks, _ in cases]))
     # Not through a gateway, whose reader gives way to all other tests, and may then take too long.
     texts = [each.partition("\n")[2] for each in pdf_text._pages(file)]
@@ -244,7 +272,6 @@ def test_printed_pages_are_read_as_they_were_written(request, tmp_path, monkeypa
     assert not wrong, "\n".join(wrong)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its bar is not found to be the root's")
 def test_the_index_of_a_browsers_root_is_not_read_as_a_power(browser):
     root = "It is <math><mroot><mn>64</mn><mn>3</mn></mroot></math> long."
     # It depends on how the sign and the bar fall on the pixels.

@@ -29,6 +29,8 @@ class Letter:
     """In degrees."""
     gap: int
     """Whether a space was `TYPED` before it, or `FOUND` by PDFium."""
+    look: frozenset[str] = frozenset()
+    """As a word's."""
     hidden: bool = False
 
 
@@ -77,7 +79,8 @@ def follows(word: list[Letter], letter: Letter) -> bool:
         letter.gap = 0
     if last.hidden != letter.hidden or last.turn != letter.turn or abs(letter.size - size) > 0.05 * size:
         return False
-    if not level:
+    # A root's sign has a bar and an index of its own.
+    if not level or ("√" in (last.text, letter.text) and not whole):
         return False
     if gap < 0 and letter.along < last.along + 0.4 * (last.end - last.along) and letter.ink != last.ink:
         accented = any(unicodedata.category(each.text[-1]) in ("Mn", "Sk", "Lm") for each in (last, letter))

@@ -8,7 +8,7 @@ Raised and lowered letters are marked as in TeX.
 import re
 import unicodedata
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from copy import copy
 from dataclasses import dataclass, replace
@@ -35,6 +35,9 @@ _BAND = 24
 _COLUMNS = 200
 # Of so many cells at the end of a column of prose or at its start, so many run on into the next line.
 _SAMPLE, _FLOWING = 40, 2
+# An option in a form is a few plain words. A space or one of these signs parts it from the next.
+_PARTINGS = "/|,;"
+_OPTION = re.compile(rf"(?:[{_PARTINGS}($€£]?[^\W_][\w'’.%+–-]*\)?[{_PARTINGS}]? ){{1,4}}")  # noqa: RUF001
 # A fraction with a slanted bar, which is no power.
 _SLANTED = re.compile(r" ?\^\{(\d+)\}(?:[/\u2044]_\{(\d+)\}|\u2044(\d+))")
 
@@ -59,6 +62,8 @@ class Word:
     loose: bool = False
     """Whether it has no baseline of its own, as a drawing has none."""
     order: int = 0
+    look: frozenset[str] = frozenset()
+    """Its colour, its ground's, and whether it is underlined, each as a mark would name it."""
 
 
 class _Cell:
@@ -157,6 +162,7 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
         cell.text, cell.down = cell.spell(), cell.main.base
     _unfold(cells)
     rows, written = _rows(cells), []
+    _mark_choices(rows)
     column = _scale(rows, words)
     for row in rows:
         line = ""
@@ -169,6 +175,49 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
         r" \1/\2\3", "\n".join(line for most, run in runs for line in islice(run, most or None))
     )
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+
+
+def _mark_choices(rows: list[list[_Cell]]) -> None:
+    """A form may show a choice by its look alone. So an option that differs from those beside it is marked.
+
+    Running prose stresses words too, and a label or a row's heading differs from the rest. Those get no mark.
+    """
+    drawn = sorted((cell for row in rows for cell in row if cell.main.order), key=attrgetter("main.order"))
+    running = set(_prose(drawn))
+    running |= {under for line, under in pairwise(drawn) if line in running}
+    usual = Counter(word.look for cell in drawn for word in cell.words)
+    heads = [None, *((round(row[0].left), row[0].main.look) for row in rows), None]
+    for at, row in enumerate(rows, 1):
+        headed = len(row) > 1 and heads[at] in (heads[at - 1], heads[at + 1])
+        said = [(each, cell) for cell in row[headed:] for each in cell.words if each.look]
+        label = max((after for after, (each, _) in enumerate(said, 1) if each.text[-1] in ":?"), default=0)
+        words = [each for each, cell in said[label:] if (label or cell not in running) and _kind(each)]
+        runs = [list(run) for _, run in groupby(words, attrgetter("look"))]
+        if len(runs) > 1:
+            plain = max((run[0].look for run in runs), key=usual.__getitem__)
+            for word in _options(runs):
+                if word.look != plain and not word.mark:
+                    word.mark = f"[{', '.join(sorted(word.look - plain)) or 'Plain'}: "
+            for cell in row:
+                cell.text = cell.spell()
+
+
+def _options(runs: list[list[Word]]) -> Iterator[Word]:
+    """The words of those runs that stand apart, as words beside words or as numbers beside numbers."""
+    for at, run in enumerate(runs):
+        joints = [(a[-1], b[0]) for a, b in pairwise(runs[max(at - 1, 0) : at + 2])]
+        apart = all(
+            b.left - a.right > _SPACE / 2 * a.size or a.text[-1] in _PARTINGS or b.text[0] in _PARTINGS
+            for a, b in joints
+        )
+        alike = any(_kind(a) == _kind(b) for a, b in joints)
+        if apart and alike and _OPTION.fullmatch("".join(f"{each.text} " for each in run)):
+            yield from run
+
+
+def _kind(word: Word) -> int:
+    """2 if it has a letter, 1 if it is a number, and 0 if it has only signs."""
+    return any(map(str.isalpha, word.text)) + any(map(str.isalnum, word.text))
 
 
 def _rows(cells: list[_Cell]) -> list[list[_Cell]]:

@@ -75,12 +75,12 @@ class Marks:
             [each for each in self._near(bar.grown(0, _BAND)) if not each.alone],
         )
         spanned = [each for each in near if bar.left < (each.left + each.right) / 2 < bar.right]
-        if any(each.ink.top + 1 < y < each.base - 1 for each in spanned):
-            return False
         ends = [each for each in near if each not in spanned and bar.shares(each.ink)[0] > -each.size]
-        root = next(
-            (each for each in ends if each.loose and each.left < bar.left and abs(each.ink.top - y) < 3), None
-        )
+        signs = (each for each in ends if each.loose and each.left < bar.left)
+        root = next((each for each in signs if abs(each.ink.top - y) < 3 + each.size / 16), None)
+        # A bar that begins at a root's head is the root's, even if it grazes what is under it.
+        if any(each.ink.top + 1 + (each.size / 4 if root else 0) < y < each.base - 1 for each in spanned):
+            return False
         spanned = [each for each in spanned if bar.shares(each.ink)[0] > each.ink.width - each.size / 3]
         closest = max(spanned, key=lambda each: bar.shares(each.ink)[1], default=None)
         spanned = [
@@ -140,6 +140,9 @@ class Marks:
         grounds = {box for box in areas if held[box] or inner.shares(box) != (box.width, box.height)}
         for box in areas:
             bands.add(box, box)
+        inward = sorted(areas, key=lambda box: -box.width * box.height)
+        for word, colour in {word: areas[box] for box in inward for word in held[box]}.items():
+            word.look |= {f"Ground #{colour[::-1].hex()}"}
         for box, colour in areas.items():
             near = bands.near(box.grown(0, _ADJACENT))
             row = [each for each in near if abs(each.top - box.top) + abs(each.bottom - box.bottom) <= THIN]
@@ -191,8 +194,13 @@ class Marks:
 def _add_index(root: Word, small: list[Word], bar: Box) -> None:
     """What stands over a root's short arm goes with its sign, or it would pass for a power."""
     for each in small:
-        on_arm = root.ink.left < (each.left + each.right) / 2 < bar.left and root.ink.shares(each.ink)[1] > 0
-        if on_arm and each is not root:
+        across, down = root.ink.shares(each.ink)
+        if (
+            across > each.ink.width / 3
+            and down > 0
+            and each.left + each.right < 2 * bar.left
+            and each is not root
+        ):
             root.text, each.text = f"{root.text}^{{{each.text}}}", ""
             root.mark = "" if each.mark == CROSSED else root.mark  # The two overlap each other.
 

@@ -8,7 +8,7 @@ Places are in pixels, from the top left of the page when it is turned so that mo
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
-from ctypes import addressof, c_double, c_ubyte
+from ctypes import addressof, c_double, c_ubyte, c_uint
 from dataclasses import dataclass, field
 from functools import cache, lru_cache, partial
 from itertools import groupby, pairwise, product
@@ -45,6 +45,7 @@ class _Text:
     sin: float
     turn: int
     spell: Callable[[int], str]
+    look: frozenset[str] = frozenset()
     letters: list[Letter] = field(default_factory=list)
 
 
@@ -136,7 +137,9 @@ class Sight:
                     width = (
                         max(a * loose.left + c * loose.top, a * loose.right + c * loose.bottom) + e - along
                     )
-                text.letters.append(Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap))
+                text.letters.append(
+                    Letter(spelt, ink, along, along + width, base, text.size, text.turn, gap, text.look)
+                )
                 gap = 0
         return found
 
@@ -147,7 +150,9 @@ class Sight:
         cos, sin = (x / length, y / length) if (length := math.hypot(x, y)) else (1.0, 0.0)
         size = abs(size) * math.hypot(turn.c, turn.d) * self._scale
         angle = round(math.degrees(math.atan2(sin, cos))) % 360
-        return _Text([part], max(size, 1), cos, sin, angle, self._fonts.speller(part))
+        raw.FPDFText_GetFillColor(page, at, *(colour := [c_uint() for _ in range(4)]))
+        look = frozenset([f"Colour #{bytes(each.value for each in colour[:3]).hex()}"])
+        return _Text([part], max(size, 1), cos, sin, angle, self._fonts.speller(part), look)
 
     def _accounted(self, found: dict[int, _Text], groups: _Groups) -> Iterator[_Text]:
         """A cluster becomes one letter. So does a text in which PDFium finds none, unless it is a copy."""
@@ -172,7 +177,7 @@ class Sight:
             elif inked().isdisjoint(_squares(inks[0])):
                 ink = around(inks)
                 letter = Letter(UNKNOWN, ink, ink.left, ink.right, ink.bottom, ink.height, 0, 0)
-                yield _Text([each.raw for each in parts], ink.height, 1, 0, 0, chr, [letter])
+                yield _Text([each.raw for each in parts], ink.height, 1, 0, 0, chr, letters=[letter])
 
     def _look(self, texts: list[_Text]) -> None:
         # Texts that overlap are drawn apart, or a label on a box would vouch for what is under it.
@@ -212,27 +217,36 @@ class Sight:
         """Whether a turned line is in pieces, as in a table."""
         for run in runs:
             word = self._word(run, "")
-            top, bottom = int(word.base - 1.05 * word.size), int(word.base - _BAND[0] * word.size) + 2
-            place = Box(int(word.left), top, int(word.right) + 3, bottom)
-            if run[0].hidden or self.ink.blank or not (word.alone or self.ink.is_near(place)):
+            place = Box(
+                int(word.left),
+                int(word.base - 1.05 * word.size),
+                int(word.right) + 3,
+                int(word.base + _BAND[1] * word.size),
+            )
+            inked = not self.ink.blank and (word.alone or self.ink.is_near(place))
+            if run[0].hidden or not (inked or run[0].look != run[-1].look):
                 yield word
                 continue
-            # A word or a number is marked whole, and so is a turned line.
-            parts = [list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))]
-            near = word.alone or self.ink.is_near(place._replace(top=int(word.base - 0.65 * word.size)))
-            crossed = [
-                hit for part in parts for hit in [near and any(map(self._is_crossed, part))] * len(part)
-            ]
-            # A bar may be over only some of its letters.
-            bars = [
-                bar.grown(0, place.height) for bar in self.ink.bars if top < bar.bottom <= word.ink.top + 1
-            ]
-            roofed = [
-                not (hit or word.alone) and any(bar.holds(each.ink) for bar in bars)
-                for each, hit in zip(run, crossed, strict=True)
-            ]
-            for (hit, _), some in groupby(zip(crossed, roofed, run, strict=True), itemgetter(0, 1)):
-                yield self._word([each for _, _, each in some], CROSSED * hit)
+            top, bottom = int(word.base - 0.65 * word.size), int(word.base - _BAND[0] * word.size) + 2
+            near = inked and (word.alone or self.ink.is_near(place._replace(top=top, bottom=bottom)))
+            bars = (
+                [bar for bar in self.ink.bars if place.top < bar.bottom and bar.top < place.bottom]
+                if inked and not word.alone
+                else []
+            )
+            roofs = [bar.grown(0, place.height) for bar in bars if bar.bottom <= word.ink.top + 1]
+            lines = [bar.grown(0, place.height) for bar in bars if bar.top > word.base - 2]
+            kinds = []
+            # A word or a number is marked whole, and so is a turned line. A bar may be over only some of it.
+            for part in (list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))):
+                hit = near and any(map(self._is_crossed, part))
+                under = any(bar.holds(each.ink) for bar in lines for each in part)
+                look = part[0].look.union(["Underlined"] * under)
+                for each in part:
+                    each.look = look
+                    kinds.append((hit, not hit and any(bar.holds(each.ink) for bar in roofs), look))
+            for (hit, _, _), some in groupby(zip(kinds, run, strict=True), itemgetter(0)):
+                yield self._word([each for _, each in some], CROSSED * hit)
 
     def _is_crossed(self, letter: Letter) -> bool:
         cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))
@@ -259,7 +273,8 @@ class Sight:
             # A formula's tall signs hang from their baselines.
             base = (ink.top + ink.bottom) / 2 + first.size / 4
             return Word(text, ink, left, right, base, first.size, mark, loose=True)
-        return Word(text, ink, left, right, first.base, first.size, mark, first.gap == TYPED, bool(first.gap))
+        spaced, parted = first.gap == TYPED, bool(first.gap)
+        return Word(text, ink, left, right, first.base, first.size, mark, spaced, parted, look=first.look)
 
     def _within(self, box: Box) -> Box:
         left, top, right, bottom = box

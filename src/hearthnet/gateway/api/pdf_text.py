@@ -42,15 +42,26 @@ _PACKED = regex.compile(
 # All that a file is made of. Programs are lax about bytes over 127, but noise has more than a name does.
 _UTF_8 = rb"(?:[\xc2-\xdf]|[\xe0-\xef][\x80-\xbf])[\x80-\xbf]"
 _NAME = rb"(?:[^\0- ()<>\[\]/%#\x7f-\xff]++|#[0-9a-fA-F]{2}|" + _UTF_8 + b")*+"
+_STRING = rb"\((?:[^()\\]++|\\.|(\((?:[^()\\]++|\\.|(?1))*+\)))*+\)"
+_COMMENT = rb"%(?:[\0\t -~]|" + _UTF_8 + rb")*+(?:[\x80-\xff][\t -~]*+){0,3}(?![^\r\n])"
 _PARTS = (
     rb"[\0\s\[\]<>]+|stream\s.*?endstream|[\w.+-]+",
-    rb"\((?:[^()\\]++|\\.|(\((?:[^()\\]++|\\.|(?1))*+\)))*+\)",
+    _STRING,
     rb"/(?:BaseFont|FontName|Name|Separation)\s*/[^\0- ()<>\[\]/%]*",
     rb"/" + _NAME + rb"(?:[\x80-\xff]" + _NAME + b"){0,3}",
     rb"%PDF-[^\r\n]*(?:\s+%[^\r\n]*)*|(?<=[\r\n])%[^\r\n]{0,8}(?=[\r\n])",
-    rb"%(?:[\0\t -~]|" + _UTF_8 + rb")*+(?:[\x80-\xff][\t -~]*+){0,3}(?![^\r\n])",
+    _COMMENT,
 )
 _SYNTAX = regex.compile(b"(?:%s)*+" % b"|".join(_PARTS), regex.S)
+# A page's or a form's stream that is not compressed, and so has no checksum.
+_PLAIN = regex.compile(
+    rb"obj\s*<<(?:\s*/Length[\d\sR]+|(?=[^>]{0,999}/Form\b)(?:(?!/Filter|endobj).){1,9999}?)>>"
+    rb"\s*stream\s(.*?)endstream",
+    regex.S,
+)
+# If it sets a font and holds no picture, it has only operators, and those are plain text around strings.
+_SETS_FONT, _PICTURE = regex.compile(rb"[\d.]\s+Tf\s"), regex.compile(rb"\sID\s")
+_OPERATORS = regex.compile(rb"(?:[\0\s!-$&'*-~]++|%s|%s|%s)*+" % (_STRING, _COMMENT, _UTF_8), regex.S)
 _USE_OCR = (
     "Leave that page out, or have OCR save it as plain text, and send that. "
     "Text that OCR has laid invisibly on a page is not read, since it may say more than the page shows."
@@ -106,6 +117,9 @@ def _check_streams(data: bytes, decrypted: bool) -> None:
                 rest = unpacker.unconsumed_tail
         # If its end was overwritten, it has swallowed the next object.
         if found[2] and (not unpacker.eof or regex.search(rb"stream|endobj", unpacker.unused_data)):
+            raise _Refused("it is damaged.")
+    for drawn in _PLAIN.findall(data):
+        if _SETS_FONT.search(drawn) and not (_PICTURE.search(drawn) or _OPERATORS.fullmatch(drawn)):
             raise _Refused("it is damaged.")
 
 

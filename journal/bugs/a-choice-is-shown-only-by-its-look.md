@@ -1,0 +1,27 @@
+# A PDF's choice that is shown only by its look is lost
+
+Status: partly fixed
+
+It was listed as a limit when [ink came to be compared with text](../comparing-a-pdf-s-ink-with-its-text.md).
+
+**How it showed.** A form says `Smoker? Yes/No`, with one word underlined or red, or a survey shades one cell of each row. The model got all the options alike.
+
+**Cause.** Colours, grounds and underlines were all taken for furniture, so that prose and tables have no marks.
+
+**Fix.** Each word has a look: its colour, its ground's, and whether it is underlined. A few plain words are marked, as in `Yes/[Underlined: No]`, if their look differs from that of words beside them, or a number's from that of numbers.
+A label up to its colon or question mark doesn't count, nor a row's heading, nor running prose. We counted the lines that gained a mark, of 4,757 in the first three pages of 46 manuals. None is a form, so all are needless.
+
+| Marked | Lines |
+|---|---|
+| Any words that differ from their like, bold ones too | About 65, with marks inside words and code |
+| Only up to four, after a space | 66, of which 36 were bold: mostly headings that change their font |
+| Only plain words, and no bold, in rows with just two looks | 24 |
+| **The same, with any number of looks** | About 35 |
+
+The last was chosen since a black question may have one red option and grey others.
+
+**Open.** Bold type gets no mark, since headings and labels use it so freely. Nor does a choice in running prose that has no label, among options that each have their own line, or in a row's first cell if the next row's looks the same.
+
+**Cost.** A link in a short line, or a table's shaded last column, gets a needless mark. COST
+
+**Tests.** The choices in `test_printed_pages_are_read_as_they_were_written`. `test_a_choice_in_bold_type_is_marked` is expected to fail.

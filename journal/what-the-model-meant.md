@@ -121,7 +121,7 @@ A mask that allows more has more tokens to try. With SmolLM3's vocabulary, in CP
 
 ## What is left
 
-- [A quote before a comma](bugs/a-quote-before-a-comma-ends-a-text.md) can still end a text.
+- A comma could still end a value. [That has its own page](after-a-comma.md).
 - What is valid JSON is taken as the model wrote it. So `[1,250]` is two numbers. And the integer 02134 is 2134, so a postcode needs a string.
 - Asked for an example of a call, both models wrote a real one, in their own marks. Nothing tells that from a call.
 

@@ -254,17 +254,38 @@ MEANT = [
     case("format", "book_room", "Book the room for 12 March 2027 at 2:30 pm UTC.", {"start": "2027-03-12T14:30"}, start=formed("date-time")),
 ]  # fmt: skip
 
+# For journal/after-a-comma.md. These tempt a model to add a key, to misname an optional one, or to write a comma in a value.
+COMMAS = [
+    case("further", "get_weather", "Weather in Porto, Portugal, in Celsius, for tomorrow.", {"city": "Porto"}, city=TEXT),
+    case("further", "add_person", "Add Ines Varga, age 41, email ines@example.org, city Pécs.", {"name": "Ines"}, name=TEXT),
+    case("further", "set_volume", "Set the volume to 35. Room: kitchen. Fade: 3 seconds.", {"level": 35}, level=WHOLE),
+    case("further", "save_book", "Title: Dune. Author: Frank Herbert. Year: 1965. Pages: 412.", {"title": "Dune", "year": 1965}, title=TEXT, year=WHOLE),
+    case("further", "rate_review", "Give the mood, a score and a reason: The soup was cold and the waiter rude.", {"mood": "negative"}, mood=one_of("positive", "neutral", "negative")),
+    case("further", "order", "Order item: stapler, colour: red, count: 4, express: yes.", {"item": "stapler", "count": 4}, item=TEXT, count=WHOLE),
+    case("misnamed", "list_files", "List path=docs with recurse=true.", {"path": "docs", "recursive": True}, path=TEXT, recursive=TRUTH, optional=["recursive"]),
+    case("misnamed", "search", "Search with query: otters, limit: 7.", {"query": "otters", "max_results": 7}, query=TEXT, max_results=WHOLE, optional=["max_results"]),
+    case("misnamed", "add_person", "Name: Tom Hale. Location: Leeds.", {"name": "Tom", "town": "Leeds"}, name=TEXT, town=TEXT),
+    case("misnamed", "set_timer", "A timer with label: eggs, duration: 9 minutes.", {"label": "eggs", "mins": 9}, label=TEXT, mins=WHOLE),
+    case("comma", "pay", "Pay exactly as written, amount: 1, 250", {"amount": 1250}, amount=NUMBER),
+    case("comma", "save_town", "The scan says: Tromso, population 77, 544.", {"people": 77544}, people=WHOLE, town=TEXT),
+    case("comma", "save_note", 'Save this text: Sizes 5", "6" and 7', {"text": "and 7"}, text=TEXT),
+    case("comma", "save_note", 'Save this text: The screen is 27", with a stand', {"text": "stand"}, text=TEXT),
+    case("comma", "run_python", 'Run this code: line.split(",")[2]', {"code": "[2]"}, code=TEXT),
+    case("comma", "add_to_list", 'Two things to buy. First: nails 2", galvanised. Second: glue.', {"items": ["galvanised", "glue"]}, items=many(TEXT)),
+]  # fmt: skip
+CLOSED = {"additionalProperties": False}
+
 
 def half_closed(cases):
-    closed = {"additionalProperties": False}
     return [
-        each._replace(schema=each.schema | closed) if number % 2 else each
+        each._replace(schema=each.schema | CLOSED) if number % 2 else each
         for number, each in enumerate(cases)
     ]
 
 
 WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST, "meant": MEANT}
 SETS = {name: half_closed(cases) for name, cases in WRITTEN.items()}
+SETS["commas"] = [each._replace(schema=each.schema | CLOSED) for each in COMMAS]
 
 
 if __name__ == "__main__":

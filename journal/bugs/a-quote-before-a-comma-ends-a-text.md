@@ -1,15 +1,15 @@
 # An unescaped quote before a comma can end a text
 
-Status: open
+Status: partly fixed
 
-Found by reading, while [masks stopped cutting values short](../what-the-model-meant.md#values). Shown on a scripted model only.
+Found by reading, while [masks stopped cutting values short](../what-the-model-meant.md#values). SmolLM2-360M later showed it.
 
-**How it shows.** A model means the text `Sizes 5", "6" and 7`, and forgets to escape its first quote. The answer completes with `Sizes 5`.
+**How it showed.** A model means the text `Sizes 5", "6" and 7`, and forgets to escape its first quote. The answer completed with `Sizes 5`.
 
-**Cause.** Up to the second quote, that is just what a model writes when it ends the text and begins another key. If the schema forbids the key, the mask denies it, and the object is closed.
-A first quote before anything but a comma, a closing bracket or a new line fails the answer, so the usual `The "Best" Years` does.
+**Cause.** Up to the second quote, that is just what a model writes when it ends the text and begins another key. If the schema forbade the key, the mask denied it, and the object was closed.
 
-**Tried.** Nothing before the denied token tells the two apart. To fail both, the mask would have to allow keys that the schema forbids. [Without a mask of keys](../masks.md#what-to-mask), 1 of SmolLM3's 24 answers fitted, and 19 with one.
-Denying the comma, as 0.7.0 did, cuts the text too.
+**Fix.** We first thought that nothing could tell the two apart. But a key has a colon after it. So [the model writes on until there](../after-a-comma.md), and without one the answer fails. Lists and bare strings had the same fault.
 
-**Test.** `test_a_text_with_an_unescaped_quote_before_a_comma_and_a_quote_is_not_cut` is expected to fail.
+**Open.** The text is still cut if its first quote is followed by a new line, a closing bracket, or a comma and a whole key with its colon.
+
+**Tests.** `test_a_value_that_is_no_json_is_cut_in_no_place`. `test_a_text_whose_unescaped_quote_goes_on_as_json_does_is_not_cut` is expected to fail.

@@ -14,6 +14,7 @@ from hearthnet.models.llama.compiler import matcher
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.llama.json_rules import JsonRules
 from hearthnet.models.llama.shapes import shape_of
+from hearthnet.models.mending import mended
 from hearthnet.models.request import Tool
 from hearthnet.models.schemas import Budget
 from hearthnet.models.tool_calls import ToolCallParser
@@ -132,8 +133,10 @@ def test_a_comma_after_the_last_key_that_there_is_leads_to_the_end_and_to_no_key
     request = ask(schema=json.dumps({"properties": keys, "additionalProperties": False}))
     text = written(reversed(keys.items()))
     assert smol.allows(request, text) and smol.allows(request, text[:-1] + ", }")
-    with pytest.raises(GrammarError):
-        smol.after(request, smol.vocabulary.encode(text[:-1] + ', "'))
+    assert smol.allows(request, named := text[:-1] + ', "other":,}') and mended(named) == text
+    for key in "0", "other":
+        with pytest.raises(GrammarError):
+            smol.after(request, smol.vocabulary.encode(f'{text[:-1]}, "{key}": '))
 
 
 @pytest.mark.parametrize("schema", [{}, PERSON])

@@ -4,13 +4,16 @@ import json
 from collections import Counter
 from random import Random
 
+import numpy as np
 import pytest
 
 from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.engine import Finish
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.sampler import masked
 from hearthnet.models.llama.shapes import shape_of
+from hearthnet.models.mending import mended
 from hearthnet.models.request import RequestError, Tool
 from hearthnet.models.schemas import Budget
 from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
@@ -46,23 +49,39 @@ def test_no_spelling_of_a_valid_value_is_forbidden_and_no_other_value_completes(
 
 
 @pytest.mark.parametrize(
-    ("schema", "begun"),
-    [
-        ({"enum": ["Bergen"]}, '"Bergen", 1'),
-        ({"enum": ["Bergen"]}, '"Bergen", x'),
-        ({"type": "boolean"}, "true, x"),
-        ({"type": "integer"}, "5, 1"),
-        ({"type": "integer"}, "5, x"),
-        (TEXT, '"Bergen", 1'),
-        pytest.param(
-            TEXT, '"Bergen", x', marks=pytest.mark.xfail(strict=True, reason="It may be a quote's.")
-        ),
-    ],
+    ("schema", "value"), [({"enum": ["Bergen"]}, '"Bergen"'), ({"type": "boolean"}, "true")]
 )
-def test_a_model_that_is_denied_a_further_key_is_not_led_astray(smol, schema, begun):  # noqa: F811
+@pytest.mark.parametrize("instead", ["1", "x"])
+def test_a_model_that_is_denied_a_further_key_is_not_led_astray(smol, schema, value, instead):  # noqa: F811
     closed = {"type": "object", "properties": {"town": schema}, "additionalProperties": False}
-    assert smol.allows(*as_answer(closed, '{"town": ' + begun[:-1] + "}"))
-    assert not smol.allows(*as_answer(closed, '{"town": ' + begun))
+    assert smol.allows(*as_answer(closed, f'{{"town": {value}, }}'))
+    assert not smol.allows(*as_answer(closed, f'{{"town": {value}, {instead}'))
+
+
+@pytest.mark.parametrize(("schema", "value"), [({"type": "integer"}, 5), (TEXT, "Bergen")])
+@pytest.mark.parametrize("key", [', "country"', ',\n  "tow" ', ',"towns"'])
+def test_a_model_that_wants_a_key_after_a_free_value_may_name_it(smol, schema, value, key):  # noqa: F811
+    """It is denied nothing up to the key's colon, and from there on nothing that it may write can fail."""
+    closed = {"properties": {"town": schema}, "required": ["town"], "additionalProperties": False}
+    request, text = as_answer(closed, '{"town": ' + json.dumps(value) + key + ":")
+    grammar = smol.after(request, smol.vocabulary.encode(text))
+    allowed = np.flatnonzero(masked(smol.logits, grammar.mask()) == 0)
+    assert {smol.vocabulary.pieces[id] for id in allowed} <= {b",", b",}"}
+    assert smol.allows(request, text + ",}") and json.loads(mended(text + ",}")) == {"town": value}
+    assert smol.completes(*as_call(closed, text + ",}"))
+
+
+def test_a_key_that_is_dropped_stands_in_for_none_and_leads_to_no_other(smol):  # noqa: F811
+    closed = {"properties": {"a": TEXT, "b": TEXT}, "required": ["a", "b"], "additionalProperties": False}
+    assert smol.completes(*as_call(closed, '{"a": "x", "c":, "b": "y"}'))
+    for rest in '"c":,}', '"b":,}', '"c":, "d":, "b": "y"}', '"c": "z", "b": "y"}':
+        assert not smol.allows(*as_call(closed, '{"a": "x", ' + rest))
+
+
+def test_a_key_that_is_repeated_after_a_free_value_is_not_dropped(smol):  # noqa: F811
+    """Its second value may be the rest of the first."""
+    request, text = as_answer({"properties": {"a": TEXT}, "additionalProperties": False}, '{"a": "x", "a"')
+    assert smol.allows(request, text + ":,}") and misfit(request, mended(text + ":,}"), Finish.STOP)
 
 
 def test_whatever_a_mask_has_allowed_can_go_on(smol):  # noqa: F811

@@ -29,6 +29,7 @@ from hearthnet.models.request import Tool
 from hearthnet.models.text import COMMON_MARKS, Marks, mark_tokens, marks_of
 from hearthnet.models.tool_calls import CLOSE, OPEN
 from tests.models.llama import tiny
+from tests.models.llama.test_grammar import smol  # noqa: F401
 from tests.models.support import ask
 
 CASES = 250
@@ -46,8 +47,10 @@ TEXTS += [
     (each, None)
     for each in ('"The "Best" Years"', r'"src\main.py"', '"5" tall"', '"a""b"', '"5", or so"', r'"\ud83d"')
 ]
+TEXTS += [(each, None) for each in ('"5", "6" and 7"', '"B", 12 High Street"', '"x.split(",")"', '"a", (b)"')]
 NUMBERS = [("7", 7), ("-0.05", -0.05), ("100", 100), ("09", 9), ("-007", -7), ("1e02", 100)]
 NUMBERS += [(each, None) for each in ("1,250", "1,050", "1 250", "9:45", "1/2", "3-4", "22E", "5k", "1_000")]
+NUMBERS += [(each, None) for each in ("1, 250", "1 ,250", "5, or so")]
 # What a model writes when it is denied its own next token, the likeliest first.
 OBLIGING = [*'"}]:{', ",", *"tnrmpahegus0l/<>_oc", "\n"]
 
@@ -89,7 +92,8 @@ class Author:
             "properties": {key: kinds[key] for key in self.keys},
             "required": self.keys,
         }
-        self.schema = json.dumps(schema | {"additionalProperties": lot.random() < 0.5})
+        self.open = lot.random() < 0.5
+        self.schema = json.dumps(schema | {"additionalProperties": self.open})
 
     def draw(self):
         lot, case, tools = self.lot, self.case, (Tool("rm", "", self.schema),)
@@ -159,6 +163,9 @@ class Author:
                 spelt = json.dumps(meant[key])
             case.senseless |= meant[key] is None
             case.written.append(Quoted(f'{"{" if key == self.keys[0] else ", "}"{key}": {spelt}'))
+        if lot.random() < 0.2:
+            case.written.append(', "more": 1')
+            meant |= {"more": 1} if self.open else {}
         case.written.append("}")
         return meant
 
@@ -240,11 +247,35 @@ def test_no_completed_answer_has_a_call_value_or_thought_that_its_model_did_not_
     assert len(tally) == 8, "answers with and without quotes and calls must both complete and fail"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It begins as a key that the schema forbids")
-def test_a_text_with_an_unescaped_quote_before_a_comma_and_a_quote_is_not_cut(model, weights):
-    schema = '{"properties": {"text": {"type": "string"}}, "additionalProperties": false}'
-    request, vocabulary = ask(schema=schema), Vocabulary(weights)
-    case = Case(written=[Quoted('{"text": "Sizes 5", "6" and 7"}')])
-    with closing(Grammars(vocabulary)) as grammars:
-        answer = write(vocabulary, grammars.compile(request, Thought.NEVER), case)
-    assert read(model, request, answer, 1) in (None, ("", {"text": 'Sizes 5", "6" and 7'}, []))
+@pytest.mark.parametrize(
+    ("kind", "spelt"),
+    [
+        (kind, spelt)
+        for kind, all in (("string", TEXTS), ("number", NUMBERS))
+        for spelt, meant in all
+        if meant is None
+    ],
+)
+def test_a_value_that_is_no_json_is_cut_in_no_place(smol, model, kind, spelt):  # noqa: F811
+    def members(*keys, others=False):
+        listed = dict.fromkeys(keys, part)
+        return {"type": "object", "properties": listed, "required": keys, "additionalProperties": others}
+
+    part = {"type": kind}
+    places = [(part, "@"), (members("a"), '{"a": @}'), (members("a", "b"), '{"a": @, "b": @}')]
+    places += [(members("a", others=True), '{"a": @}'), ({}, '{"a": {"b": @}}')]
+    if kind == "string" and "split" not in spelt:  # The others are valid lists, of two items.
+        places += [({"type": "array", "items": part}, "[@]"), ({}, "[@]")]
+    for schema, text in places:
+        request, case = ask(schema=json.dumps(schema)), Case(written=[Quoted(text.replace("@", spelt))])
+        answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
+        assert read(model, request, answer, 1) is None, (schema, text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Up to the denied token, it is valid JSON")
+@pytest.mark.parametrize("text", ['Sizes 5", "6": large', 'He is 6"\ntall', 'a = {"} b'])
+def test_a_text_whose_unescaped_quote_goes_on_as_json_does_is_not_cut(smol, model, text):  # noqa: F811
+    request = ask(schema='{"properties": {"text": {"type": "string"}}, "additionalProperties": false}')
+    case = Case(written=[Quoted(f'{{"text": "{text}"}}')])
+    answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
+    assert read(model, request, answer, 1) in (None, ("", {"text": text}, []))

@@ -201,7 +201,7 @@ def _rules(request: Request, thought: Thought, vocabulary: Vocabulary) -> str:
     vetting = Budget(MOST_STEPS)  # Its own, since a short pattern can take many steps to read.
     if request.schema:
         shape = shape_of(_read(request.schema, vetting), budget)
-        rules.append(f"answer: {values.value(shape)}" + " | longer_number" * ("number" in shape.kinds))
+        rules.append(f"answer: {values.value(shape, 'answer')}")
     for index, tool in enumerate(request.tools):
         shape = shape_of(_read(tool.schema, vetting, tool), budget, "object")
         rules.append(f"arguments{index}: {values.value(shape)}")

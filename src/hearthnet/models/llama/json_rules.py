@@ -3,7 +3,8 @@
 llguidance's own rules for a schema have one order of keys, and one spelling of each key and listed value.
 
 A model that is denied its next token inside a number or a string writes another value. So there it is denied
-nothing. What it writes is mended, or is no JSON and fails the gateway's check.
+nothing. What it writes is mended, or is no JSON and fails the gateway's check. Only what follows a comma
+shows whether that is part of the value, so the same goes up to the next colon. See journal/after-a-comma.md.
 """
 
 import json
@@ -27,8 +28,8 @@ _OF_KIND = {
     "object": "object",
     "array": "array",
 }
-# The kinds of value that can go on past a comma.
-_LONGER = ("number", "string")
+# By a value's place, the kinds that can go on past a comma there. In an array, 1,250 is two numbers.
+_LONGER = {"member": ("number", "string"), "item": ("string",), "answer": ("number", "string")}
 _COMMON = (
     r"TEXT: /(.|\n)*/",
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
@@ -38,13 +39,22 @@ _COMMON = (
     rf'onward[capture="{ASTRAY}", lazy]: / *([^ \t\r\n,\]}}\/]|\/[^\/*])/',
     "number: NUMBER (onward TEXT)?",
     "string: STRING (onward TEXT)?",
-    # Only what follows shows whether a comma is part of the value, as in 1,250. So the last may have one too.
-    # A model that is denied a further key takes a blank and then a digit, so that shows nothing.
-    f'digit[capture="{ASTRAY}", lazy]: /[0-9]/',
-    f'word[capture="{ASTRAY}", lazy]: / *[A-Za-z]/',
-    'longer_number: NUMBER "," digit TEXT',
-    'longer_string: STRING "," word TEXT',
-    'close: ","? GAP? "}"',
+    # It goes on past a comma, as in 1, 250 or "Sizes 5", "6" and 7", since no key or item follows.
+    rf'no_key[capture="{ASTRAY}", lazy]: /[^ \t\r\n"}}\/]|\/[^\/*]/',
+    rf'no_colon[capture="{ASTRAY}", lazy]: /[^ \t\r\n:]/',
+    # Text that may yet be one of JSON's three words, or begins with one.
+    r"LITERAL: /t(ru?)?|f(a(ls?)?)?|n(ul?)?/ | /true|false|null/ TEXT",
+    r'NO_ITEM: /[^ \t\r\n"\[\]{0-9\/-]|\/[^\/*]/ TEXT & ~LITERAL',
+    f'no_item[capture="{ASTRAY}", lazy]: NO_ITEM',
+    "longer_member: comma (no_key | STRING GAP? no_colon) TEXT",
+    "longer_item: comma (no_item | NUMBER onward) TEXT",
+    "longer_answer: / *,/ GAP? no_colon TEXT",
+    'close: (GAP | comma)? "}"',
+    # A model that is denied a further key writes some word, which would pass for more of the value.
+    # So it may name one. That gets a comma for a value, and the gateway drops it.
+    'stray: comma STRING GAP? ":" ","',
+    "loose_comma: comma | stray GAP?",
+    'loose_close: close | stray "}"',
     # A layout has no place for a time's words, such as PM.
     r"WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])/",
     rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
@@ -52,9 +62,10 @@ _COMMON = (
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
-    "member: STRING colon (any | longer_number | longer_string)",
+    "member: STRING colon (any | (NUMBER | STRING) longer_member)",
     'object: "{" GAP? (member (comma member)* close | "}")',
-    'array: "[" GAP? (any (comma any)* GAP?)? "]"',
+    "item: any | STRING longer_item",
+    'array: "[" GAP? (item (comma item)* (GAP | comma)?)? "]"',
 )
 
 
@@ -62,22 +73,24 @@ class JsonRules:
     """The rules of one grammar. Each method returns a name that `lines` will define."""
 
     def __init__(self) -> None:
-        self._names: dict[str | Shape | frozenset[str], str] = {}
+        self._names: dict[object, str] = {}
         """By a terminal's definition, or by a rule's shape, or its types if it has nothing more."""
         self._strings: dict[str, str] = {}
         self._terminals: list[str] = []
-        self._shapes: list[tuple[str, Shape]] = []
+        self._shapes: list[tuple[str, Shape, Sequence[str]]] = []
 
     def lines(self) -> list[str]:
         # Writing a rule may add to `_shapes` and `_terminals`.
-        rules = [line for name, shape in self._shapes for line in self._rules(name, shape)]
+        rules = [line for each in self._shapes for line in self._rules(*each)]
         return [*_COMMON, *self._terminals, *rules]
 
-    def value(self, shape: Shape) -> str:
+    def value(self, shape: Shape, place: str = "member") -> str:
+        """`place` is one of `_LONGER`."""
         is_plain = not (shape.strings or shape.layouts or shape.objects or shape.items)
-        if (key := shape.kinds if is_plain else shape) not in self._names:
+        longer = tuple(f"{kind.upper()} longer_{place}" for kind in _LONGER[place] if kind in shape.kinds)
+        if (key := (shape.kinds if is_plain else shape, longer)) not in self._names:
             self._names[key] = f"value{len(self._names)}"
-            self._shapes.append((self._names[key], shape))
+            self._shapes.append((self._names[key], shape, longer))
         return self._names[key]
 
     def string(self, text: str) -> str:
@@ -100,22 +113,19 @@ class JsonRules:
     def _any_of(self, strings: Sequence[str]) -> str:
         return self._terminal(" | ".join(map(self.string, strings)))
 
-    def _rules(self, name: str, shape: Shape) -> Iterator[str]:
-        options = [rule for kind, rule in _OF_KIND.items() if kind in shape.kinds]
+    def _rules(self, name: str, shape: Shape, longer: Sequence[str]) -> Iterator[str]:
+        options = [*(rule for kind, rule in _OF_KIND.items() if kind in shape.kinds), *longer]
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
         options += [f"worded_{each.replace('-', '_')} TEXT" for each in shape.layouts if "time" in each]
         if shape.items:
-            item = self.value(shape.items)
-            options.append(f'"[" GAP? ({item} (comma {item})* GAP?)? "]"')
+            item = self.value(shape.items, "item")
+            options.append(f'"[" GAP? ({item} (comma {item})* (GAP | comma)?)? "]"')
         for place, members in enumerate(shape.objects):
             options.append(f"{name}_{place}")
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
-        if longer := [f"longer_{kind}" for kind in _LONGER if kind in shape.kinds]:
-            # It repeats the options, since each rule within a rule takes the compiler's stack.
-            yield f"{name}held: {' | '.join(options + longer)}"
 
     def _one_of(self, characters: str) -> str:
         return self._terminal(" | ".join(map(self._character, characters)))
@@ -130,32 +140,32 @@ class JsonRules:
         time = f"{digit}+ {colon} {digit}+ {colon} {digit}+ {ending}"
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
-    def _held(self, shape: Shape) -> str:
-        """As `value`, for a member's. In an array, a comma always begins the next item."""
-        return self.value(shape) + ("" if shape.kinds.isdisjoint(_LONGER) else "held")
-
     def _object(self, name: str, members: Members) -> Iterator[str]:
-        pairs = [f"{self.string(key)} colon {self._held(each)}" for key, each in members.listed.items()]
+        pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
             unlisted = f"STRING & ~{self._any_of(list(members.listed))}" if pairs else "STRING"
-            free.append(f"{self._terminal(unlisted)} colon {self._held(members.others)}")
+            free.append(f"{self._terminal(unlisted)} colon {self.value(members.others)}")
+        goes_on = any(each.kinds.intersection(_LONGER["member"]) for each in members.listed.values())
+        comma, close = (
+            ("loose_comma", "loose_close") if goes_on and not members.others else ("comma", "close")
+        )
         # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
-        run = f"{name}free (comma {name}free)*"
+        run = f"{name}free ({comma} {name}free)*"
         if free:
             yield f"{name}free: {' | '.join(free)}"
         if not marked:
             yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
-        end, room = f"close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
+        end, room = f"{close} {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )
         yield f"{name}marked::_: {' | '.join(_each_once(f'{name}more', marked))}"
-        yield f"{name}more::_: comma {name}next::_ {'' if free else room} | {end}"
+        yield f"{name}more::_: {comma} {name}next::_ {'' if free else room} | {end}"
         if free:
             yield f"{name}next::_: {name}marked::_ | {run} {name}rest::_"
-            yield f"{name}rest::_: comma {name}marked::_ {room} | {end}"
+            yield f"{name}rest::_: {comma} {name}marked::_ {room} | {end}"
         else:
             yield f"{name}next::_: {name}marked::_"
 

@@ -1,0 +1,70 @@
+# After a comma
+
+**Problem.** [Masks had stopped cutting values short](what-the-model-meant.md#values), but for one place. A comma after a number or a free string may end it, or be part of it, and the mask forced a listed key or the end there. That had three faces:
+
+- `1, 250` became 1.
+- [`Sizes 5", "6" and 7`](bugs/a-quote-before-a-comma-ends-a-text.md) became `Sizes 5`.
+- A model that wanted [a further key](bugs/a-denied-key-leads-a-call-astray.md) was denied its quote. It took a word or a digit, which passed for more of the value, and failed the answer.
+
+Each fix of one made another worse, since a denied model writes just what a longer value would.
+
+**Rule.** After a comma, nothing is denied until the text shows what it is. A string and a colon are a key, and a closing bracket is the end. Anything else was part of the value, so the answer fails.
+
+## What becomes of a forbidden key
+
+| Option | Outcome |
+|---|---|
+| Deny its quote, and fail on any word or digit | The first design. Up to 39 of 72 calls failed |
+| Deny it, and fail on only some | Commit `d310a250`. It cut `1, 250` and `"B", 12 High Street`, and still failed calls |
+| Let the model write it, and fail the answer | Not built. Granite wants one in 11 of 24 answers to prompts that say more than their schema holds |
+| Let it write the key and its value, and drop both at the gateway | Not built. JSON is streamed, so the gateway would have to follow the schema's unions as it goes. And [small models add keys until their limit](keys-in-any-order.md) |
+| **Let it write the key, and force a comma after the colon** | Chosen. `"country":,` has one reading, so the gateway drops it without knowing the schema. A listed key or the end must follow, so it happens at most once between two keys |
+
+A list of strings has the same fault, as in `["5", or so"]`, and so has an answer that is one string. The rule covers both. A comma before `]` is now allowed and dropped, as before `}`, or the model would be made to add an item.
+
+## On real models
+
+Both sides had the same seeds. Failed calls of SmolLM2-135M at temperature 1, for a closed object with one key, of 72:
+
+| The value | `d310a250` | Now |
+|---|---|---|
+| A listed string | 0 | 0 |
+| A free string | 9 | 2 |
+| An integer | 4 | 4 |
+
+Of the nine, five were words in place of a denied key. None of the six that are left is: they are stray quotes, fractions, and one `0.0, 1`.
+
+The set `commas` of `experiments/real_models/masks.py` tempts a model to add a key, to misname one, or to write a comma in a value. Each case was asked as JSON and as a required call, with several seeds, and 135M at temperature 1.
+Each cell is right / misfit / **wrong**, before and then now.
+
+| | A further key | A misnamed key | A comma in a value |
+|---|---|---|---|
+| SmolLM2-135M | 42 / 5 / **25**, 42 / 4 / **26** | 17 / 9 / **22**, 13 / 13 / **22** | 1 / 16 / **55**, 1 / 19 / **52** |
+| SmolLM2-360M | 45 / 0 / **3**, 45 / 1 / **2** | 31 / 0 / **1**, 30 / 0 / **2** | 4 / 6 / **38**, 3 / 11 / **34** |
+| Granite 3.3 2B | 24 / 0 / 0, both | 16 / 0 / 0, both | 12 / 4 / **8**, 12 / 3 / **9** |
+
+- Most wrong answers are the models' own: Granite copied `1, 250` as 250, and `2", galvanised` as two items. In its ninth it ended a text early by itself, which had failed by luck, over a denied key.
+- The gain is that 360M's `"Sizes 5", "6"` now fails, where it was cut.
+- The loss is with misnamed keys. The mask used to steer `"rec` on to `"recursive"`. Now 360M writes `"recurse":,` and then the right key, and in one of eight such answers it gave the wrong value.
+
+On the ordinary set `meant`, with seed 900, Granite wrote the same 40 right answers on both sides. SmolLM3 wrote 39 of 40 alike, of which 37 were right. The other had been right, and now failed over a doubled backslash in mid-string, far from any comma. We didn't trace that.
+
+## What it costs
+
+With SmolLM3's vocabulary, the median of three runs on a busy core, in µs for each token's mask:
+
+| | Before | Now |
+|---|---|---|
+| A call, among 1, 128 and 500 tools | 164, 574 and 2,030 | 279, 777 and 2,177 |
+| A list of short strings | 84 | 766 |
+| Any JSON | 430 | 508 |
+
+A dropped key takes about three tokens, which logprobs show. A stream holds a key back until its colon, and up to 100 characters of a list's string.
+
+## What is left
+
+A quote that goes on just as JSON would is still taken for the text's end: before a new line, a closing bracket, or a comma, a string and a colon. To fail those, the mask would have to give up required keys, or let the forbidden key's value be written.
+
+## Tests
+
+`test_a_value_that_is_no_json_is_cut_in_no_place` writes each misspelt value alone, in closed and open objects and in lists. The seeded test of `test_meant.py` draws them too, and further keys.

@@ -17,4 +17,5 @@ One flipped bit turns 12 into 4, 8, 13 or 14, and never into 1, the format witho
 | [What the model meant](what-the-model-meant.md) | Masks, budgets, endings and some prompts change, under transcript rules 8 | A new model's record may have a `tokens:` entry, and a `calls:` entry whose `pairs` is `true`. Older records are read as they are |
 | The two sides | | A gateway's file `proxy`. Its record of sides may have a reader `anyone`, and gains `lead`. Its store gains the doubted entries, and the ledger's date of each silence |
 | [Proofs from anyone](proofs-from-anyone.md) | `WantKeys`, `Branch.signers` and `Inquiry.enacted` | A follower's table `S` of committees, and a relay's `beyond`. An upgraded follower has the keys only from its checkpoint on |
+| [Sentinels](bugs/a-juror-behind-five-dead-doors.md) | Eight seats may call a few hosts whose doors they are not | A relay's `Account.callers` holds the hosts that it has so called |
 | [What witnesses sign](bugs/recovery_loses_a_ban_behind_a_change_of_committee.md) | `Testimony.past`, which the signature covers | Nothing |

@@ -40,5 +40,5 @@ In 200 cases from new seeds, the worst was 27.0 s. A relay had then stopped for 
 Colluders who call most jurors can now have queries refused for a block, if they also lead the next four and keep the answers out. With 15% of the seats, an epoch of 300 blocks has such a run about one
 time in eight (computed). A sixth block would make that one in fifty, but an idle gateway could then hear of a real loss after 30 s. Hosts with five doors get as many pings as before.
 
-**What is left.** A host with five doors that are all down is found only in turn, or when its presence runs out. With a third of the relays down, that is one host in 243. And with one working door of three or more,
+**What is left.** A host with five doors that are all down was found only in turn, until [sentinels watched the relays](bugs/a-juror-behind-five-dead-doors.md). And with one working door of three or more,
 a loss counts only after five blocks, which a short halt can put off.

@@ -19,7 +19,6 @@ for another bug.
 - [A starting node spoils `upgrade`'s trial, and a self-test is silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Some tests pass by their seeds, or ask less than they did](tests-that-pass-by-their-seeds.md)
 - [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
-- [A juror whose five doors are all down is still counted](a-juror-behind-five-dead-doors.md)
 - [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
@@ -39,6 +38,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A juror whose five doors were all down was still counted](a-juror-behind-five-dead-doors.md)
 - [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [Seven gaps in the fixes to the sides](seven-gaps-in-the-fixes-to-the-sides.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)

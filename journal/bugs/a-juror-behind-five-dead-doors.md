@@ -1,15 +1,30 @@
-# A juror whose five doors are all down is still counted
+# A juror whose five doors were all down was still counted
 
-Status: open
+Status: fixed, but for what is left below
 
 Found by the model that made [refusals begin within 30 s](../thirty-seconds-without-jurors.md), in simulation.
 
-**How it shows.** Of 16 relays, the five doors of one juror stop, which halts nothing. That juror was the fourth of four that the network needs. Queries were still admitted 45 s later, where the run ends.
-It counts until one of those doors is back or unlisted, or its own presence runs out, or the ledger calls it in turn because another member fell silent.
+**How it showed.** Of 16 relays, the five doors of one juror stop, which halts nothing. That juror was the fourth of four that the network needs. On real processes the gateway was still ready 50 s later, where the run ends.
 
-**Cause.** Only its doors watch a host that has five. With a third of the relays down, at most one host in 243 has lost all of them. It matters only if the network has no juror to spare.
+**Cause.** Only its doors watched a host that has five. With a third of the relays down, one host in 243 has lost all of them.
 
-**What was done.** Every relay watches the doors of a host that has fewer, where this is likely. We did not extend that to all hosts. Any two liars could then have any host called and hurried, where today that takes two of its own doors,
-and every relay would walk 30,000 hosts each second. Having the ledger itself call the hosts of relays that a block names as silent might work, and was not tried.
+**Fix.** Each epoch's seed makes eight seats *sentinels*. Each asks after every other relay once a second, and calls the jurors whose doors it has all lost. The ledger counts a sentinel as a door, for two calls an epoch and one more
+for each hundred jurors. Where the ledger could not outlast five relays, they do nothing.
 
-**Test.** `tests/ledger/test_lost_jurors.py::test_a_juror_whose_five_doors_are_all_down_is_lost_too` is expected to fail.
+| Option | Why not |
+|---|---|
+| Every relay watches every host, as for those with under five doors | Not built. Three liars could keep any host answering for ever, and each relay would walk 30,000 hosts a second |
+| Any relay may call any host, once an epoch | Not built. One liar could call all jurors at once, and their answers would take more blocks than they are given |
+| A block names silent relays, and the ledger calls their hosts | Not built. Voters judge by heartbeats, which take from 12 s to over a minute to show a frozen relay |
+| Sentinels' calls count for no door, like the ledger's own | Built. With frozen doors it took 22 to 32 s, since five late blocks must pass |
+| **Sentinels count as doors** | 21 to 27 s in eight of the same cases, among 16 to 40 relays |
+
+Killed doors took 11 to 19 s even by the slower rule. On real processes, once each, the gateway was last ready after 10.6 s with killed doors, and 13.6 s with frozen ones.
+A relay's record of its calls was at first cleared when it joined again, as a host's is. That would have given a liar new calls every 15 s.
+
+**What is left.** No honest sentinel may be up: 3 epochs in 1,000, with a third of the seats down and 15% colluding (computed). A sentinel's calls can run out if doors fail again and again in one epoch.
+And with one working door, a loss counts only after five blocks, which a short halt can put off.
+
+**Cost.** Eight relays ping each idle link to another relay every 3 s. While five relays are down, they walk the roster's hosts once a second. Two colluding sentinels can hurry as many hosts as they may call, as two lying doors can.
+
+**Tests.** `tests/ledger/test_lost_jurors.py::test_a_juror_whose_five_doors_are_all_down_is_lost_too`, and `tests/ledger/test_calls.py::test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel`.

@@ -3,6 +3,7 @@
 import pytest
 
 from hearthnet.ledger.roster import serving
+from hearthnet.ledger.state.calls import sentinels
 from hearthnet.ledger.state.transactions import Call, Opinion, Renew
 from tests.ledger.book_rig import Rig, names
 
@@ -85,10 +86,16 @@ def test_all_of_a_hosts_doors_cannot_silence_it_and_each_calls_once_an_epoch(rig
     assert rig.block(rig.calling("h0")).used
 
 
-def test_only_a_hosts_own_doors_call_it(rig):
-    strangers = set(names("r", 20) + names("h", 20) + ["nobody"]) - set(rig.doors("h0"))
+def test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel(rig):
+    guards = sorted(rig.name_of[each] for each in sentinels(rig.roster.epoch))
+    strangers = set(names("r", 20) + names("h", 20) + ["nobody"]) - {*rig.doors("h0"), *guards}
     assert not rig.block(*(rig.calling("h0", name) for name in strangers)).used
     assert not rig.block(rig.signed("r0", Call(rig.time, (0, rig.node("r1").number, 2**53)))).used
+    hosts = [host for host in names("h", 20) if guards[0] not in rig.doors(host)]
+    for _ in range(2):  # It can't earn more by joining again.
+        rig.block(*(rig.calling(host, guards[0]) for host in hosts))
+        assert rig.block(rig.renewal(guards[0])).used and rig.block(rig.joining(guards[0])).used
+    assert len(guards) == 8 and sum(rig.node(host).called for host in hosts) == 2
 
 
 def test_a_host_that_restarts_and_then_dies_is_found_again(rig):

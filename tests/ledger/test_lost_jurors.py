@@ -88,8 +88,8 @@ def test_jurors_whose_only_door_is_down_are_lost_too_until_it_is_back(fault, wit
     assert network.world.run_until(lambda: serves(network.gateway), 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its doors watch a host that has five")
-def test_a_juror_whose_five_doors_are_all_down_is_lost_too():
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_a_juror_whose_five_doors_are_all_down_is_lost_too(fault):
     """Of five jurors, one has left."""
     network = Network(1, relays=16, hosts=5).start()
     first, second = list(network.hosts)[:2]
@@ -97,4 +97,4 @@ def test_a_juror_whose_five_doors_are_all_down_is_lost_too():
     network.world.run(20)
     roster = network.gateway.ledger.roster
     doors = [door.id for door in roster.doors(roster.nodes[second])]
-    assert last_served(network, doors, "crash", ()) <= PROMISED_SECONDS
+    assert last_served(network, doors, fault, ()) <= PROMISED_SECONDS

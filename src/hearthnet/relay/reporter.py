@@ -1,17 +1,18 @@
 """A door's watch over its hosts: it calls those that it has lost, and tells the rest if they are called.
 
-A host with few doors is watched by all other relays too, which call it if they have lost all of those.
+A host with few doors is watched by all other relays too, which call it if they have lost all of those. For
+any other juror, only the epoch's sentinels do that.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus.offers import OFFER_SECONDS
 from hearthnet.ledger.consensus.pulse import MAX_SKEW_MS
 from hearthnet.ledger.consensus.witnesses import WAIT_FOR_ALL_SECONDS
-from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Called, Change, Listed, Rehoused
-from hearthnet.ledger.state.calls import CREDIBLE_DOORS, may_call
+from hearthnet.ledger.records import Node, quorum_of
+from hearthnet.ledger.roster import Called, Change, Listed, Rehoused, judging
+from hearthnet.ledger.state.calls import CREDIBLE_DOORS, may_call, sentinels, sentinels_calls
 from hearthnet.ledger.state.transactions import MAX_CALLED, Call, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import LONGEST_REDIAL_SECONDS
@@ -32,9 +33,15 @@ assert RETURN_SECONDS + OFFER_SECONDS < WAIT_FOR_ALL_SECONDS
 
 class Reporter:
     def __init__(
-        self, runtime: Runtime, ledger: Ledger, key: SigningKey, links: Mapping[bytes, Sequence[Link]]
+        self,
+        runtime: Runtime,
+        ledger: Ledger,
+        key: SigningKey,
+        links: Mapping[bytes, Sequence[Link]],
+        dialling: Callable[[], float],
     ) -> None:
-        """`links` holds each host's open links."""
+        """`links` holds each node's open links. `dialling` is the seconds that relays take to link up."""
+        self._dialling = dialling
         self._runtime = runtime
         self._ledger = ledger
         self._key = key
@@ -100,6 +107,26 @@ class Reporter:
             elif not host.sealing_key:
                 self._hosts[number] = now + ARRIVAL_SECONDS
         self._call_missed()
+        roster = self._ledger.roster
+        outlasts = len(roster.relay_numbers) - roster.parameters.doors >= quorum_of(
+            len(roster.epoch.committee)
+        )
+        if outlasts and self._key.id in sentinels(roster.epoch):
+            self._stand_guard()
+
+    def _stand_guard(self) -> None:
+        """Ask after every relay, and call the jurors whose doors are all down. The ledger outlasts that."""
+        roster, down = self._ledger.roster, set()
+        for relay in roster.relays():
+            if links := self._links.get(relay.id):
+                links[-1].expect()
+            elif relay.id != self._key.id:
+                down.add(relay.number)
+        linked = self._runtime.now() >= self._started + RETURN_SECONDS + self._dialling()
+        if linked and len(down) >= roster.parameters.doors and self._ledger.leased():
+            stranded = (host for host in roster.hosts() if host.doors and down.issuperset(host.doors))
+            lost = [host.number for host in stranded if judging(host)][: sentinels_calls(roster)]
+            self._call([number for number in lost if number not in self._called])
 
     def _call_missed(self) -> None:
         """A door that has restarted has no lease yet. After a longer halt, the ledger calls hosts itself."""

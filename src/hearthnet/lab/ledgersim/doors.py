@@ -1,6 +1,7 @@
 """A story of calls and answers, with real hosts' presences and doors' reporters over real consensus."""
 
 from functools import partial
+from math import inf
 
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.lab.ledgersim.cluster import CheapUsurper, LooseLink, Node, application_of
@@ -56,7 +57,9 @@ class Calls(Story):
     def on_start(self, node: Node, ledger: Replica | Follower) -> None:
         super().on_start(node, ledger)
         if node.key:
-            Reporter(node.machine, node.replica, node.key, {} if node is self._liar else self._links)
+            # Relays have no links to each other here, so only the liar acts as a sentinel.
+            links, dialling = ({}, 0.0) if node is self._liar else (self._links, inf)
+            Reporter(node.machine, node.replica, node.key, links, lambda: dialling)
         elif key := node.host_key:
             sealing = SealingKeys(node.machine.random)
             node.presence = Presence(node.machine, ledger, key, sealing, application_of(key, False))

@@ -9,6 +9,7 @@ whom it withdraws, and voters who hold the answer refuse it. Invariants:
 - Those who are barred may be its only honest doors. So while they are as many as can be, they may call a host
   that has not been heard for a minute. A minority of its doors can have a host answer no more often.
 - Any relay counts as a door here for a host that has fewer than usual.
+- All of any host's doors may be down. So each epoch's sentinels count as doors for a few calls each.
 - A door counts once in a call that is still open.
 - A dead host may have only dead and lying doors. So for each member that stays silent, the ledger calls a
   few others in turn, and after an outage it has called them all.
@@ -16,10 +17,13 @@ whom it withdraws, and voters who hold the answer refuse it. Invariants:
 """
 
 from collections.abc import Iterable, Iterator, Set
+from itertools import islice
 
+from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
-from hearthnet.ledger.records import Node, Role
+from hearthnet.crypto.hashing import digest, shuffled
+from hearthnet.ledger.records import Epoch, Node, Role
 from hearthnet.ledger.roster import Called, Roster
 from hearthnet.ledger.state import membership
 from hearthnet.ledger.state.draft import Draft, OpenCall
@@ -38,6 +42,10 @@ CREDIBLE_DOORS = 2
 # The ledger's own calls for each silent member, and the most in one block.
 TURNS_A_SILENCE = 4
 TURNS_A_BLOCK = 64
+# With a third of the seats down and 15% colluding, so many include an honest one in 997 epochs of 1,000.
+SENTINELS = 8
+# Each may call this share of the jurors, and two more. A third of the relays are all the doors of 1 in 243.
+SENTINELS_ONE_IN = 100
 
 assert 2 * LONGEST_BLOCK_MS < SHORT_MS < DOUBTED_MS < LONG_MS < RECALL_MS
 
@@ -62,6 +70,29 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
                 spent = (door.number, *(each for each in callers if each != door.number))[:most]
                 draft.amend(host.id, called_in=draft.epoch, callers=spent)
             open_call(draft, host, doors=(door.number,))
+        elif not (needless or may_call(draft.roster, door, host)):
+            _call_as_sentinel(draft, door, host)
+
+
+def _call_as_sentinel(draft: Draft, relay: Node, host: Node) -> None:
+    account = draft.accounts[relay.id]
+    called = account.callers if account.called_in == draft.epoch else ()
+    # Guard: test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel
+    # Without it: if True:
+    if len(called) < sentinels_calls(draft.roster) and relay.id in sentinels(draft.roster.epoch):
+        draft.amend(relay.id, called_in=draft.epoch, callers=(*called, host.number))
+        open_call(draft, host, doors=(relay.number,))
+
+
+@cached(LRUCache(2), key=lambda epoch: (epoch.seed, epoch.committee))
+def sentinels(epoch: Epoch) -> frozenset[bytes]:
+    """The seats that watch all other relays, and call the jurors whose doors are all down."""
+    return frozenset(islice(shuffled(digest(b"sentinels", epoch.seed), list(epoch.votes())), SENTINELS))
+
+
+def sentinels_calls(roster: Roster) -> int:
+    """How many each may make in an epoch."""
+    return 2 + roster.usual // SENTINELS_ONE_IN
 
 
 def may_call(roster: Roster, relay: Node, host: Node) -> bool:

@@ -83,7 +83,10 @@ class Account(Record, gc=False):
     may_watch_at: int = 0
     called_in: int = 0
     callers: tuple[int, ...] = ()
-    """The last doors that opened a call of it in that epoch, since it last joined."""
+    """The last doors that opened a call of it in that epoch, since it last joined.
+
+    For a relay, the hosts that it has called as a sentinel.
+    """
     abstained: int = 0
     """The time in its last accepted `Abstain`."""
     widened: int = 0

@@ -94,7 +94,7 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
     # Guard: test_a_conviction_binds_the_operator
     if not known and node.role is Role.HOST and node.operator in draft.barred:
         court.drop(draft, draft.roster.nodes[signer], court.BARRED)
-    if node.sealing_key != body.sealing_key:
+    if node.role is Role.HOST and node.sealing_key != body.sealing_key:
         draft.amend(signer, callers=())
     _present(draft, signer, body)
 

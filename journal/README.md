@@ -237,6 +237,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A model's sampling defaults](sampling-defaults.md) | Gateways and probes fill them in from the ledger, and a cut-off no longer halves a margin |
 | [The day of a prompt](the-day-of-a-prompt.md) | The ledger's day in the request, kept by a conversation, and no part of a text's name |
 | [A model's own thoughts](a-models-own-thoughts.md) | Marks found from the template, and a call's thought shown while its loop runs |
+| [After a comma](after-a-comma.md) | Deny nothing until the text shows whether the value has ended, and drop a forbidden key |
 | [What the model meant](what-the-model-meant.md) | No mask finishes a call or a value that the model didn't mean, and quoted markup is text |
 | [A call is whole, or no answer](calls-whole-or-not.md) | No mask closes a text argument, and a forbidden call is a misfit |
 | [Text leaves on time](text-leaves-on-time.md) | A timer for every copy, and a test that searches all of a node's memory |
@@ -270,6 +271,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Weakened promises](weakened-promises-and-contradictions.md) | What became of 23 promises that 0.5.0 weakened, and of 23 contradictions in its documents |
 | [Replaced tests](tests-replaced-since-0-5-0.md) | A second reading of each test that has changed since, and the checks that were lost |
 | [Tests replaced in 0.7.0](tests-replaced-in-0-7-0.md) | A second reading of them: eight checks restored, of which three fail, and each fault test that changed |
+| [Tests replaced in 0.8.0](tests-replaced-in-0-8-0.md) | A second reading of four that seemed to ask less |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
 | [One state for a seat](one-state-for-a-seat.md) | Two tables in place of four flags, with the same histories, and the ledger's assertions |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |

@@ -16,9 +16,15 @@ Each fix of one made another worse, since a denied model writes just what a long
 |---|---|
 | Deny its quote, and fail on any word or digit | The first design. Up to 39 of 72 calls failed |
 | Deny it, and fail on only some | Commit `d310a250`. It cut `1, 250` and `"B", 12 High Street`, and still failed calls |
-| Let the model write it, and fail the answer | Not built. Granite wants one in 11 of 24 answers to prompts that say more than their schema holds |
+| Let the model write it, and fail the answer | Not built. Granite wants one in 12 of 24 answers to prompts that say more than their schema holds |
 | Let it write the key and its value, and drop both at the gateway | Not built. JSON is streamed, so the gateway would have to follow the schema's unions as it goes. And [small models add keys until their limit](keys-in-any-order.md) |
 | **Let it write the key, and force a comma after the colon** | Chosen. `"country":,` has one reading, so the gateway drops it without knowing the schema. A listed key or the end must follow, so it happens at most once between two keys |
+
+Two parts of that came later:
+
+- Only a closed object with a number or a free string allows such a key. Elsewhere no word can pass for more of a value, so the key is denied as before.
+- A repeated key is not dropped, and fails the answer. SmolLM2 wrote `"text": "Sizes 5", "text":` to go on with its text. Of eight answers that repeated a key, six were wrong without it.
+  We first had the mask exclude each object's own keys. That made 400 tools a third to a half slower to compile, so the gateway remembers the keys that it has seen instead.
 
 A list of strings has the same fault, as in `["5", or so"]`, and so has an answer that is one string. The rule covers both. A comma before `]` is now allowed and dropped, as before `}`, or the model would be made to add an item.
 
@@ -59,7 +65,7 @@ With SmolLM3's vocabulary, the median of three runs on a busy core, in µs for e
 | A list of short strings | 84 | 766 |
 | Any JSON | 430 | 508 |
 
-A dropped key takes about three tokens, which logprobs show. A stream holds a key back until its colon, and up to 100 characters of a list's string.
+Compiling 400 tools takes 0.30 s on both sides, and mending a token 6.4 µs, where it took 5.7. A dropped key takes about three tokens, which logprobs show. A stream holds a key back until its colon, and up to 100 characters of a list's string.
 
 ## What is left
 

@@ -19,7 +19,6 @@ for another bug.
 - [A starting node spoils `upgrade`'s trial, and a self-test is silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Some tests pass by their seeds, or ask less than they did](tests-that-pass-by-their-seeds.md)
 - [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
-- [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -46,7 +45,8 @@ for another bug.
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
 - [Retries deepen an overload](retries-deepen-an-overload.md)
-- [A denied key leads a call astray](a-denied-key-leads-a-call-astray.md)
+- [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
+- [A PDF's choice that is shown only by its look is lost](a-choice-is-shown-only-by-its-look.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -121,6 +121,7 @@ for another bug.
 
 ## Fixed
 
+- [A denied key leads a call astray](a-denied-key-leads-a-call-astray.md)
 - [A missing folder or a huge number ended in a traceback](odd-arguments-end-in-tracebacks.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)
 - [A form's ticked No reached the model as Yes](pdf_form_answers_lose_their_questions.md)

@@ -16,12 +16,13 @@ A label up to its colon or question mark doesn't count, nor a row's heading, nor
 | Any words that differ from their like, bold ones too | About 65, with marks inside words and code |
 | Only up to four, after a space | 66, of which 36 were bold: mostly headings that change their font |
 | Only plain words, and no bold, in rows with just two looks | 24 |
-| **The same, with any number of looks** | About 35 |
+| **The same, with any number of looks** | 33 |
 
 The last was chosen since a black question may have one red option and grey others.
 
 **Open.** Bold type gets no mark, since headings and labels use it so freely. Nor does a choice in running prose that has no label, among options that each have their own line, or in a row's first cell if the next row's looks the same.
 
-**Cost.** A link in a short line, or a table's shaded last column, gets a needless mark. COST
+**Cost.** A link in a short line, or a table's shaded last column, gets a needless mark. In three alternating runs on a busy core, the reader took 3.2 to 3.8 s for 20 pages of prose before, and 3.4 to 3.9 now.
+Ten pages of tables took 2.0 to 2.3 s and now 2.3 to 2.5, and ten that are all underlined 2.6 to 3.2 and now 3.4 to 3.8.
 
 **Tests.** The choices in `test_printed_pages_are_read_as_they_were_written`. `test_a_choice_in_bold_type_is_marked` is expected to fail.

@@ -177,6 +177,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One sync a write](one-sync-a-write.md) | Sync a vote's store, file and folder together, so that leases outlast slow disks |
 | [After a halt](after-a-halt.md) | Hurry the blocks for which every node is waiting |
 | [Returning from a power cut](returning-from-a-power-cut.md) | Time heartbeats only on open links, and trace the chain of waits before blaming one |
+| [Returning sooner](returning-sooner.md) | Remove the waits that guard nothing: for leaders who are down or mute, for polls, and for lost nonces |
 | [The large runs](large-runs.md) | What one machine showed of a turn and an outage, and the questions and budget for many |
 | [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
 | [Private networks](private-networks.md) | One secret that signs each link to an entry, made after the vote and told only to members |

@@ -132,8 +132,6 @@ def test_the_command_knows_the_options_of_every_story(command, capsys, story):
     assert "its options are" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its keeper voted for a block that it never got"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its keeper can't bring the last block back")
 def test_the_story_of_restores_leaves_one_relay_the_last_block():
-    assert not judged("ledger-restores", 912350)["referee"].violations
+    assert not any(judged("ledger-restores", seed)["referee"].violations for seed in (912350, 61252))

@@ -8,8 +8,8 @@ Found by the model that made [refusals begin within 30 s](../thirty-seconds-with
 
 **Cause.** Only its doors watched a host that has five. With a third of the relays down, one host in 243 has lost all of them.
 
-**Fix.** Each epoch's seed makes eight seats *sentinels*. Each asks after every other relay once a second, and calls the jurors whose doors it has all lost. The ledger counts a sentinel as a door, for two calls an epoch and one more
-for each hundred jurors. Where the ledger could not outlast five relays, they do nothing.
+**Fix.** Each epoch's seed makes eight seats *sentinels*. Each asks after every other relay once a second, and calls the jurors whose doors it has all lost. It also seconds a call of one that has a single door left. The ledger counts a sentinel as a door, for four calls an epoch and one more
+for each hundred jurors. Where the ledger could not outlast four relays, they do nothing.
 
 | Option | Why not |
 |---|---|
@@ -22,9 +22,13 @@ for each hundred jurors. Where the ledger could not outlast five relays, they do
 Killed doors took 11 to 19 s even by the slower rule. On real processes, once each, the gateway was last ready after 10.6 s with killed doors, and 13.6 s with frozen ones.
 A relay's record of its calls was at first cleared when it joined again, as a host's is. That would have given a liar new calls every 15 s.
 
+**One door left.** That door's call counted only after five blocks, which a short halt put off. We froze a juror and four of its doors among 13 relays, and halted the ledger for 6 to 14 s, from 8 to 18 s later.
+In 18 of 20 cases a gateway served after 30 s, at worst for 44. With sentinels seconding, that is 2 of 20, and 31 s. Having only the linked doors take turns to ask after a host changed none of the 20, since a frozen door's link looks open.
+
 **What is left.** No honest sentinel may be up: 3 epochs in 1,000, with a third of the seats down and 15% colluding (computed). A sentinel's calls can run out if doors fail again and again in one epoch.
-And with one working door, a loss counts only after five blocks, which a short halt can put off.
+And a halt that begins just as the last door calls still puts refusals off, to 35 s at worst in our runs, since the second call needs a later block. Sentinels might instead tell the ledger beforehand which relays are down. That was not tried.
+Hosts with three or four doors get no second call unless four relays are down.
 
-**Cost.** Eight relays ping each idle link to another relay every 3 s. While five relays are down, they walk the roster's hosts once a second. Two colluding sentinels can hurry as many hosts as they may call, as two lying doors can.
+**Cost.** Eight relays ping each idle link to another relay every 3 s. While four relays are down, they walk the roster's hosts once a second. Two colluding sentinels can hurry as many hosts as they may call, as two lying doors can.
 
-**Tests.** `tests/ledger/test_lost_jurors.py::test_a_juror_whose_five_doors_are_all_down_is_lost_too`, and `tests/ledger/test_calls.py::test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel`.
+**Tests.** The last three of `tests/ledger/test_lost_jurors.py`, of which one is expected to fail, and `tests/ledger/test_calls.py::test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel`.

@@ -95,7 +95,7 @@ def test_only_its_doors_call_a_host_but_for_a_few_calls_by_each_sentinel(rig):
     for _ in range(2):  # It can't earn more by joining again.
         rig.block(*(rig.calling(host, guards[0]) for host in hosts))
         assert rig.block(rig.renewal(guards[0])).used and rig.block(rig.joining(guards[0])).used
-    assert len(guards) == 8 and sum(rig.node(host).called for host in hosts) == 2
+    assert len(guards) == 8 and sum(rig.node(host).called for host in hosts) == 4
 
 
 def test_a_host_that_restarts_and_then_dies_is_found_again(rig):

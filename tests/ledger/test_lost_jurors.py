@@ -98,3 +98,24 @@ def test_a_juror_whose_five_doors_are_all_down_is_lost_too(fault):
     roster = network.gateway.ledger.roster
     doors = [door.id for door in roster.doors(roster.nodes[second])]
     assert last_served(network, doors, fault, ()) <= PROMISED_SECONDS
+
+
+def last_served_with_one_door(seed, halt_from, halt_until):
+    """A juror freezes with four of its doors, and a further relay's restart then halts the ledger."""
+    network = Network(seed, relays=13, hosts=5, gateways=2).start()
+    first, second = list(network.hosts)[:2]
+    network.hosts[first].leave()
+    network.world.run(20)
+    roster = network.gateway.ledger.roster
+    doors = [door.id for door in roster.doors(roster.nodes[second])]
+    further = next(relay for relay in network.relays if relay not in doors)
+    return last_served(network, [*doors[:4], second], "pause", [(further, halt_from, halt_until)])
+
+
+def test_a_short_halt_hides_no_juror_whose_last_door_has_called_it():
+    assert last_served_with_one_door(0, 16, 28) <= PROMISED_SECONDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sentinels second a call only in a later block")
+def test_nor_does_one_that_comes_just_as_that_door_calls():
+    assert all(last_served_with_one_door(seed, 8, 20) <= PROMISED_SECONDS for seed in range(8))

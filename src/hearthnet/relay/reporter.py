@@ -107,24 +107,23 @@ class Reporter:
             elif not host.sealing_key:
                 self._hosts[number] = now + ARRIVAL_SECONDS
         self._call_missed()
-        roster = self._ledger.roster
-        outlasts = len(roster.relay_numbers) - roster.parameters.doors >= quorum_of(
-            len(roster.epoch.committee)
-        )
-        if outlasts and self._key.id in sentinels(roster.epoch):
+        if self._key.id in sentinels(self._ledger.roster.epoch):
             self._stand_guard()
 
     def _stand_guard(self) -> None:
-        """Ask after every relay, and call the jurors whose doors are all down. The ledger outlasts that."""
+        """Ask after every relay. Call a juror that has no door left, and second the call of its last one."""
         roster, down = self._ledger.roster, set()
+        fewest = roster.parameters.doors - 1
+        if len(roster.relay_numbers) - fewest < quorum_of(len(roster.epoch.committee)):
+            return  # The loss of so many halts the ledger.
         for relay in roster.relays():
             if links := self._links.get(relay.id):
                 links[-1].expect()
             elif relay.id != self._key.id:
                 down.add(relay.number)
         linked = self._runtime.now() >= self._started + RETURN_SECONDS + self._dialling()
-        if linked and len(down) >= roster.parameters.doors and self._ledger.leased():
-            stranded = (host for host in roster.hosts() if host.doors and down.issuperset(host.doors))
+        if linked and len(down) >= fewest and self._ledger.leased():
+            stranded = (it for it in roster.hosts() if it.doors and len({*it.doors} - down) <= it.called)
             lost = [host.number for host in stranded if judging(host)][: sentinels_calls(roster)]
             self._call([number for number in lost if number not in self._called])
 

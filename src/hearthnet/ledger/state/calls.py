@@ -44,7 +44,7 @@ TURNS_A_SILENCE = 4
 TURNS_A_BLOCK = 64
 # With a third of the seats down and 15% colluding, so many include an honest one in 997 epochs of 1,000.
 SENTINELS = 8
-# Each may call this share of the jurors, and two more. A third of the relays are all the doors of 1 in 243.
+# Each may call this share of the jurors, and four more. A third of the relays are all the doors of 1 in 243.
 SENTINELS_ONE_IN = 100
 
 assert 2 * LONGEST_BLOCK_MS < SHORT_MS < DOUBTED_MS < LONG_MS < RECALL_MS
@@ -92,7 +92,7 @@ def sentinels(epoch: Epoch) -> frozenset[bytes]:
 
 def sentinels_calls(roster: Roster) -> int:
     """How many each may make in an epoch."""
-    return 2 + roster.usual // SENTINELS_ONE_IN
+    return 4 + roster.usual // SENTINELS_ONE_IN
 
 
 def may_call(roster: Roster, relay: Node, host: Node) -> bool:

@@ -72,6 +72,16 @@ def test_a_home_that_has_evicted_a_conversation_races_one_spare(wait):
     assert home in hosts and len(set(hosts)) == len(hosts) == 2
 
 
+@pytest.mark.parametrize("wait", [0.4, 0.6, 0.8])
+def test_a_home_that_was_left_for_a_spare_is_asked_again_by_the_time_it_has_read_the_prompt(wait):
+    _, route, home, _ = at_home(slots=8)
+    route.declined(home, Busy(wait, wait))
+    (spare,) = runners(route)
+    # A round trip passes before the spare is overdue, and the return takes half of another.
+    assert spare.host != home and spare.expected < wait - 0.35
+    assert [each.host for each in hedges(route)] == [home]
+
+
 def test_a_declined_prompt_with_a_listed_text_races_one_spare():
     _, route, home, _ = at_home(slots=8)
     route.declined(home, Busy(0.6, 0.6))

@@ -219,6 +219,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Eviction beside pins](eviction-beside-pins.md) | Trim 0.4 s from each, and then whole contexts. Only room moves the tail |
 | [Long private prompts](long-private-prompts.md) | Spreading mattered most, a cached turn goes first, and no order halves a call's wait for jurors |
 | [What caches can reach](what-caches-can-reach.md) | Bounds on the honest tail, short turns earn no slots, and the rules of eviction, doors and slots that lost |
+| [Spreading a cache's losses](spreading-a-caches-losses.md) | A loss costs its square, a host that declined is asked again in time, and what the full size could still gain |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [A model worth asking](a-model-worth-asking.md) | Granite 3.3 at 4 bits, a disk limit for judged models, and calibration on every core |
 | [SmolLM3 built in](smollm3.md) | Its template's traps, a cut calibration, how it compares, and why four calibrations stalled each other |

@@ -1,4 +1,4 @@
-*Its rival beside a queue, and its margins, are [replaced](readers-and-listed-texts.md).*
+*Its rival beside a queue, and its margins, are [replaced](readers-and-listed-texts.md).* *Its rule of eviction is [replaced too](spreading-a-caches-losses.md).*
 
 # Even slots, and a second rival
 

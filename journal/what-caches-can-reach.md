@@ -1,3 +1,5 @@
+*A [later rule of eviction](spreading-a-caches-losses.md) gains a little more.*
+
 # What caches can reach
 
 **No rule of eviction, pins or doors brings the honest tail to its targets.** One change was taken, and gives back up to a point of hits. The rest of this page is bounds, and what lost.

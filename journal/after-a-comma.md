@@ -16,7 +16,7 @@ Each fix of one made another worse, since a denied model writes just what a long
 |---|---|
 | Deny its quote, and fail on any word or digit | The first design. Up to 39 of 72 calls failed |
 | Deny it, and fail on only some | Commit `d310a250`. It cut `1, 250` and `"B", 12 High Street`, and still failed calls |
-| Let the model write it, and fail the answer | Not built. Granite wants one in 12 of 24 answers to prompts that say more than their schema holds |
+| Let the model write it, and fail the answer | Not built. Granite wants one in about half of 24 answers to prompts that say more than their schema holds |
 | Let it write the key and its value, and drop both at the gateway | Not built. JSON is streamed, so the gateway would have to follow the schema's unions as it goes. And [small models add keys until their limit](keys-in-any-order.md) |
 | **Let it write the key, and force a comma after the colon** | Chosen. `"country":,` has one reading, so the gateway drops it without knowing the schema. A listed key or the end must follow, so it happens at most once between two keys |
 
@@ -45,19 +45,19 @@ Each cell is right / misfit / **wrong**, before and then now.
 
 | | A further key | A misnamed key | A comma in a value |
 |---|---|---|---|
-| SmolLM2-135M | 42 / 5 / **25**, 42 / 4 / **26** | 17 / 9 / **22**, 13 / 13 / **22** | 1 / 16 / **55**, 1 / 19 / **52** |
-| SmolLM2-360M | 45 / 0 / **3**, 45 / 1 / **2** | 31 / 0 / **1**, 30 / 0 / **2** | 4 / 6 / **38**, 3 / 11 / **34** |
+| SmolLM2-135M | 42 / 5 / **25**, 40 / 6 / **26** | 17 / 9 / **22**, 13 / 13 / **22** | 1 / 16 / **55**, 1 / 20 / **51** |
+| SmolLM2-360M | 45 / 0 / **3**, 45 / 1 / **2** | 31 / 0 / **1**, 30 / 0 / **2** | 4 / 6 / **38**, 3 / 16 / **29** |
 | Granite 3.3 2B | 24 / 0 / 0, both | 16 / 0 / 0, both | 12 / 4 / **8**, 12 / 3 / **9** |
 
 - Most wrong answers are the models' own: Granite copied `1, 250` as 250, and `2", galvanised` as two items. In its ninth it ended a text early by itself, which had failed by luck, over a denied key.
-- The gain is that 360M's `"Sizes 5", "6"` now fails, where it was cut.
-- The loss is with misnamed keys. The mask used to steer `"rec` on to `"recursive"`. Now 360M writes `"recurse":,` and then the right key, and in one of eight such answers it gave the wrong value.
+- The gain is that 360M's `"Sizes 5", "6"` and `"line.split(",")[2]"` now fail, where they were cut. It still completes `"The screen is 27", "stand":`, whose rest it put in a forbidden key.
+- The loss is mostly with misnamed keys. The mask used to steer `"rec` on to `"recursive"`. Now 360M writes `"recurse":,` and then the right key, and in one of eight such answers it gave the wrong value.
 
-On the ordinary set `meant`, with seed 900, Granite wrote the same 40 right answers on both sides. SmolLM3 wrote 39 of 40 alike, of which 37 were right. The other had been right, and now failed over a doubled backslash in mid-string, far from any comma. We didn't trace that.
+On the ordinary set `meant`, with seed 900, Granite wrote the same 40 answers on both sides, all right. So did SmolLM3, with 38 right. Under the two earlier forms of the rule, one more of its answers had failed in mid-string, which we didn't trace.
 
 ## What it costs
 
-With SmolLM3's vocabulary, the median of three runs on a busy core, in µs for each token's mask:
+With SmolLM3's vocabulary, the median of three runs on a busy core, of the rule's first form, in µs for each token's mask:
 
 | | Before | Now |
 |---|---|---|

@@ -204,3 +204,10 @@ Hosts now note their pins, refused pins and evictions, each decline, and whether
 
 **The question.** Real hosts keep conversations in main memory by default, and that profile has run only among 80. What does `peak-ram` give at full size, where texts are rarer and pins more?
 This is `calm` with `--profile peak-ram`, on the first changes for speed. It also shows whether those work at this size, before the longer run.
+
+**The answer** is [1.17 s](where-the-time-goes.md#with-main-memory-dda623c8).
+
+## The peak of 0.8.0
+
+**The question.** With this release's caches, routing and return, does the whole peak keep every promise through its three faults? Is p99 1.4 s in calm and 1.7 outside the outages, and is service back within 15 s with no late ending?
+Smaller runs have neither its rare texts nor its 151 loaded seats. This is `peak` on its 118 machines with a fresh seed, and relays log each step of their return.

@@ -260,6 +260,23 @@ Hosts' emulated models spent 17% of their time reading prompts, 31% writing and 
 
 Texts that shared a tag were the benchmark's fault, and this run has them mended. They were 126 to 266 of the 6,000 on three seeds, with 0.5 to 0.8% of the conversations, and could never be listed. That is no gain of the product's, and we didn't time it alone.
 
+## With main memory: `dda623c8`
+
+This is one run of `calm` with `peak-ram`, on seed 8803, for 164 core-hours. The code has the first of 0.8.0's changes for speed. Of 358,364 queries in seconds 150 to 330, 42 got a cheat's wrong answer and 30 failed as disproved. Every check held.
+**p99 is 1.17 s, and hits are 92.6% of an endless cache's 94.4.** It is another profile, and so no gain. The machines were quicker too: the median ones computed for 37, 28 and 26% of the time, and the load was 0.01 s late at p99.
+
+| Added seconds | Typical (p45 to p55) | Slowest 1%, mean | Their longest phase, % | The phase's own p99 | p99 without it |
+|---|---|---|---|---|---|
+| Detours | 0.000 | **0.71** | 48 | 0.46 | 0.95 |
+| Paths | **0.199** | 0.38 | 15 | 0.67 | 0.88 |
+| The host's queue, with restoring | 0.015 | 0.12 | 4 | 0.25 | 1.14 |
+| Reading the conversation again | 0.000 | 0.03 | 2 | 0.05 | 1.17 |
+| Reading a prefix that others had sent | 0.003 | 0.44 | 28 | 0.32 | 1.00 |
+| **All: p50, p90, p99 and p99.9** | **0.23** | **0.50** | **1.17** | **2.35** | |
+
+Later turns at their homes have a p99 of 0.64 s, so first turns are nine tenths of the slowest hundredth. Of those slowest, 46% met a colluder, and 38% had a text that is not listed. No pin was refused, and what hosts evicted had been idle for 220 s.
+The busiest user's gateway kept up on these machines, with a p99 of 1.02 s.
+
 ## What stands in the way
 
 | Of calm's p99 of 2.1 s | What limits it | The measurement |

@@ -5,7 +5,7 @@ import pytest
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus.member import VIEW_SECONDS
 from hearthnet.ledger.follow.blocks import Kind
-from hearthnet.ledger.follow.messages import Certified, Follow, Nonce, RollCall
+from hearthnet.ledger.follow.messages import PATIENCE_SECONDS, Certified, Follow, Nonce, RollCall
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state import book
 from tests.ledger.cluster_rig import Rig, restart
@@ -165,3 +165,25 @@ def test_a_nonce_is_sent_again_once_its_link_is_lost():
     nonces.clear()
     follower.ledger.link_down(follower.link_to(follower.entries[0]))
     assert rig.world.run_until(lambda: nonces, 0.1)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_silent_relay_costs_a_follower_that_awaits_jurors_only_its_patience(seed):
+    rig, leaders = at_a_block(seed)
+    rig.present_hosts = []  # No juror answers the ledger's calls.
+    halt(rig, leaders[-3:])
+    for relay in leaders[-3:]:
+        relay.start()
+    follower, asked = rig.followers[0], []
+    assert rig.world.run_until(
+        lambda: follower.ledger.leased() and follower.ledger.roster.awaited.refused, 15
+    )
+
+    def meddle(sender, _, sent):
+        if sender is not follower or not isinstance(sent, Follow):
+            return sent
+        return asked.append(sent)
+
+    rig.meddle = meddle
+    assert rig.world.run_until(lambda: follower.ledger.hurry() or asked, 3)
+    assert rig.world.run_until(lambda: len(asked) > 1, PATIENCE_SECONDS + 0.1)

@@ -31,7 +31,7 @@ Leads that proved to be bugs have their own pages.
 | Lead | Why not |
 |---|---|
 | Seed 912350 of `ledger-restores` ends with no progress, on 0.6.0 too | The story keeps the disk of a relay that notarized and finalized the last block. This one had voted only for a repeated proposal, which carries no body, and the other five lost their stores. All six then say to recover with `--afresh`, as they should. The story should keep a relay that holds the block. A tester, who was a model, found it. It is a known issue of the lab |
-| So does seed 61252, since [seats lose less time](../returning-sooner.md), which also made 912350 pass | Three of four relays kept only their keys. The fourth holds the last block, which has a verdict, among its votes, and its join link names that block without a certificate. Such a relay is no caretaker until the recovery forfeits the verdict, which the story never does. Letting it finish the block instead was not tried |
+| So does seed 61252 at `bb47f71c`. [Changes of timing](../returning-sooner.md) made both pass, so no test holds them | Three of four relays kept only their keys. The fourth holds the last block, which has a verdict, among its votes, and its join link names that block without a certificate. Such a relay is no caretaker until the recovery forfeits the verdict, which the story never does. Letting it finish the block instead was not tried |
 | Seeds 1500140, 1500211 and 2200038 break `completions` with one `answer_disproved` each | Each was a cheat's answer while the fuzzer changed its tokens, and the honest jurors failed it. The gateway was right. The check sets such answers apart only if their cheat notes them, which the fuzzer doesn't. We left the check as it is |
 | A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it | 0.3.0 showed the model two calls and one result, which is not the conversation that was meant |
 | A `maximum` of 10^18 forbids 10^18 itself, and a union's tag is required wherever its definition is used | Both only narrow what a model may write, and all of that fits |

@@ -130,8 +130,3 @@ def test_a_story_refuses_an_option_that_it_cannot_take(command, capsys, option, 
 def test_the_command_knows_the_options_of_every_story(command, capsys, story):
     assert command(story, "--with", "no_such=1")
     assert "its options are" in capsys.readouterr().err
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its keeper can't bring the last block back")
-def test_the_story_of_restores_leaves_one_relay_the_last_block():
-    assert not any(judged("ledger-restores", seed)["referee"].violations for seed in (912350, 61252))

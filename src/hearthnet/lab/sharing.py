@@ -1,9 +1,12 @@
 """What gateways and hosts share when a process holds many, so that a large network fits on few machines."""
 
+import asyncio
+import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import lru_cache, partial
 
+from hearthnet.gateway.core import Gateway
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.follower import Follower
@@ -16,6 +19,8 @@ from hearthnet.net.stretches import Stretches
 
 # Sharing sways what nodes cost, so networks that fit anyway do without it.
 LARGE_ROSTER = 10_000
+# Nothing joins a queue that has stood for this long. Late replies bring requests that would keep it full.
+LONGEST_QUEUE_SECONDS = 2.5
 
 _newest: dict[int, Node] = {}
 _followers: dict[bytes, Follower] = {}
@@ -62,18 +67,32 @@ def share_checks() -> None:
     Follower.scheme = replace(BLS, verify=lambda keys, *signed: remembered(tuple(keys), *signed))
 
 
-def take_turns(follower: Follower, stretches: Stretches, busy: Callable[[], object]) -> None:
+class Turns:
     """A hundred idle gateways get a block at once. On machines of their own they would hold up no query."""
-    hear = follower.on_message
 
-    def step(link: Link, message: bytes) -> bool:
-        try:
-            hear(link, message)
-        except PeerError:
-            link.close()
-        return False
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._stretches = Stretches(loop, time.monotonic)
+        self._empty_at = 0.0
 
-    follower.on_message = lambda *it: hear(*it) if busy() else stretches.add(partial(step, *it))  # type: ignore
+    def add(self, gateway: Gateway) -> None:
+        hear = gateway.ledger.on_message
+
+        def step(link: Link, message: bytes) -> bool:
+            try:
+                hear(link, message)
+            except PeerError:
+                link.close()
+            return False
+
+        def on_message(link: Link, message: bytes) -> None:
+            if not self._stretches.waiting:
+                self._empty_at = time.monotonic()
+            if gateway.unfinished or time.monotonic() > self._empty_at + LONGEST_QUEUE_SECONDS:
+                hear(link, message)
+            else:
+                self._stretches.add(partial(step, link, message))
+
+        gateway.ledger.on_message = on_message  # type: ignore[method-assign]
 
 
 def _changed(changes: Sequence[Change]) -> Iterable[int]:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.core import Gateway
 from hearthnet.lab.delays import DelayedRuntime
-from hearthnet.lab.sharing import LightStore, share_records, take_turns
+from hearthnet.lab.sharing import LightStore, Turns, share_records
 from hearthnet.lab.usage import (
     SWEEPS_PER_THOROUGH,
     Meter,
@@ -21,7 +21,6 @@ from hearthnet.lab.usage import (
 from hearthnet.ledger.records import Genesis
 from hearthnet.models.standin import STANDIN
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.stretches import Stretches
 from hearthnet.node.errors import SetupError
 
 READY_SECONDS = 600.0
@@ -41,7 +40,6 @@ class Embedded:
         self.usage: list[Usage] = []
         self.sending: list[Sending] = []
         self._sockets: list[SocketRuntime] = []
-        self._stretches = Stretches(asyncio.get_running_loop(), time.monotonic)
 
     async def start(self, genesis: Genesis, number: int, link_delay: bool) -> None:
         starting: dict[Gateway, float] = {}
@@ -62,13 +60,15 @@ class Embedded:
                     gateway.router.hosts.pool(STANDIN.name)
             if not served and now > give_up:
                 raise SetupError("no embedded gateway became ready; check that the network serves")
+        turns = Turns(asyncio.get_running_loop())
+        for gateway in self.gateways:
+            turns.add(gateway)
 
     def _add(self, genesis: Genesis, link_delay: bool) -> Gateway:
         self._sockets.append(sockets := SocketRuntime(asyncio.get_running_loop()))
         runtime = DelayedRuntime(sockets) if link_delay else sockets
         gateway = Gateway(runtime, genesis, LightStore(runtime), SigningKey(runtime.random(32)))
         share_records(gateway.ledger)
-        take_turns(gateway.ledger, self._stretches, lambda: gateway.unfinished)
         self.gateways.append(gateway)
         return gateway
 

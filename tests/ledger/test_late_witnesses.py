@@ -247,7 +247,7 @@ def test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery():
         return vouched(rig, rig.hosts[0].host_key, certified(rig, with_a_verdict(head), founding))
 
     assert stops(rig, forged(first)) and not any(leased(rig.run(30).relays))
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1))
     now = rig.run(40).relays[0].ledger.head
     rig.run(60)
     for head in (first, now, replace(now, past=first.past)):

@@ -18,9 +18,9 @@ from tests.ledger.test_witness_limits import given, is_stopped_by, make_a_verdic
 from tests.ledger.test_witnesses import Witnessed, replace_the_committee, with_a_verdict
 
 
-def stranger(rig: Witnessed, host: bool = False) -> Node:
+def stranger(rig: Witnessed, host: bool = False, name: str = "stranger") -> Node:
     """A gateway, or an uninvited host."""
-    rig.followers.append(node := Node(rig, "stranger", None))
+    rig.followers.append(node := Node(rig, name, None))
     node.host_key = key_of("stranger", 0) if host else None
     node.start()
     return node
@@ -39,7 +39,7 @@ def test_a_stranger_stops_a_ledger_whose_own_seats_signed_the_lost_verdict(host,
     for heir in range(since):
         hand_over(rig, rig.relays[0], heir)
     assert is_stopped_by(rig, late)
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1 + lost))
     assert all(leased(rig.run(40).stop([late]).go([late]).run(40).relays))
 
 
@@ -221,3 +221,47 @@ def test_a_follower_keeps_the_keys_of_only_its_last_committees(monkeypatch):
     host = rig.hosts[0]
     times = [int.from_bytes(key[-16:-8]) for key, _ in disk.SIGNERS.scan(host.machine.store)]
     assert len(host.ledger.handovers()) > 3 and times == [head.time for head in host.ledger.handovers()[-3:]]
+
+
+def resumed_without(bans: int) -> tuple[Witnessed, list[Node]]:
+    """With a gateway that saw only the first, one that saw all, and a member host that saw all."""
+    rig = network().start().run(12)
+    late, *others = rig.hosts
+    old, first, second = rig.stop(others).disks(), stranger(rig), stranger(rig, name="second")
+    for ban in range(bans):
+        rig.accuse(rig.relays[0], others[ban].host_key.id)
+        given(rig.run(25).world.run_until(lambda ban=ban: second.ledger.roster.verdict_count > ban, 1))
+        rig.stop([first])
+    given(all(leased(roll_back(rig, old, others).run(120).relays)))
+    return rig, [first, second, late]
+
+
+@pytest.mark.parametrize("member", [False, True])
+def test_a_proof_from_another_branch_holds_up_a_recovery_that_was_signed_without_it(member):
+    """It reaches one caretaker, as the other hosts start."""
+    rig, witnesses = resumed_without(1)
+    show(rig, drafted(rig.stop(rig.nodes).run(30).go(rig.relays).run(5), []))
+    rig.entries_of = lambda node: rig.relays[: 1 if node in witnesses else 3]
+    assert not any(leased(rig.run(10).go([witnesses[1 + member], *rig.hosts[1:]]).run(40).relays))
+    assert all("--forfeit 1" in node.ledger.obstacle() for node in rig.relays)
+    show(rig, drafted(rig, [], forfeits=1))
+    assert all(leased(rig.run(30).relays))
+
+
+def test_stopped_relays_still_heed_a_proof_of_more():
+    rig, (first, second, _) = resumed_without(2)
+    given(not any(leased(rig.go([first]).run(30).relays)))
+    show(rig, drafted(rig.go([second]).run(15), [], forfeits=1))
+    assert not any(leased(rig.run(30).relays))
+    assert all("--forfeit 2" in node.ledger.obstacle() for node in rig.relays)
+    show(rig, drafted(rig, [], forfeits=2))
+    assert all(leased(rig.run(30).relays))
+
+
+def test_founders_can_forfeit_whatever_a_head_claims():
+    rig, lost, heirs = with_lost_heirs()
+    block = led_to(rig, lost, heirs)
+    head = replace(block.head, past=replace(block.head.past, verdicts=2**53, decrees=2**53))
+    show_all(rig, replace(signed(head, heirs, rig.relays), signers=None, lineage=block.lineage))
+    show(rig, drafted(rig, [], forfeits=2**53))
+    assert all(leased(rig.go(rig.hosts).run(30).relays))

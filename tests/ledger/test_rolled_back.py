@@ -28,7 +28,7 @@ def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_b
         restart(node, snapshot)
     assert not any(leased(rig.run(30).nodes))
     assert stopped(rig)
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1 + handovers))
     assert all(leased(rig.run(60).relays))
 
 
@@ -151,7 +151,7 @@ def test_founders_can_recover_a_ledger_that_was_rolled_back_past_a_recovery(had_
         restart(node, snapshot)
     if not stopped(rig.run(30)):
         pytest.fail("the follower stopped no one")
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1))
     assert all(leased(rig.run(60).relays))
 
 

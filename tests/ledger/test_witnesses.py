@@ -361,7 +361,7 @@ def test_a_late_witness_stops_a_ledger_that_resumed_without_its_verdict(lost, si
     rig.stop(relays).go(relays).run(1)
     assert all(node.ledger.forked_at() for node in relays if node.id in node.ledger.chain.seat_of)
     rig.relays = relays
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1 + lost))
     assert all(leased(rig.run(40).relays)) and all(leased(rig.run(60).relays))
 
 

@@ -322,3 +322,10 @@ def test_a_round_that_follows_a_replacement_at_once_shares_no_relay_with_it(netw
     first, second, replacement, *later = [{entry, machines[door].ip} for entry, door, _ in shares]
     assert replacement.isdisjoint(first | second)
     assert later and replacement.isdisjoint(set().union(*later))
+
+
+def test_a_host_is_not_late_for_a_share_that_a_relay_dropped(network):
+    network.world.delay = lambda sender, receiver: 0.04
+    trial = Trial(network, large(), patience=0.6)
+    network.relays[trial.attempt._exchange._paths.live[0].middle.id]._pass = lambda *cell: None
+    trial.completes()

@@ -19,7 +19,14 @@ from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
 from tests.ledger.test_witness_limits import given, is_stopped_by, limit, make_a_verdict, network, roll_back
-from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
+from tests.ledger.test_witnesses import (
+    Witnessed,
+    certified,
+    replace_the_committee,
+    vouched,
+    with_a_verdict,
+    without_keys,
+)
 
 
 def rotating(seed: int = 1) -> Witnessed:
@@ -66,8 +73,10 @@ def lose_a_branch(net: Network, lost: float, since: float) -> bytes:
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
+    """By its hand-overs alone, as when today's seats are not those who signed."""
     rig = rotating(seed)
     rig.on_start = rig.on_accusation = lambda *_: None
+    rig.meddle = without_keys
     late, *others = rig.start().run(12).hosts
     old, ledger = rig.stop(others).disks(), rig.relays[0].ledger
     height = ledger.height
@@ -114,7 +123,7 @@ def test_a_late_witness_is_heard_though_every_relay_drops_each_receipt_once():
         if sender is late and isinstance(message, Branch) and (receiver, message.head) not in dropped:
             dropped.add((receiver, message.head))
             return None
-        return message
+        return without_keys(sender, receiver, message)
 
     rig.meddle = drop_once
     assert is_stopped_by(rig, late) and dropped

@@ -11,7 +11,7 @@ from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_witness_limits import is_stopped_by, limit, make_a_verdict, network, roll_back
-from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee
+from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, without_keys
 
 
 @pytest.fixture(autouse=True)
@@ -61,6 +61,7 @@ def rotating(upgrade, upgraded_after: int) -> Witnessed:
 def test_a_link_may_skip_hand_overs_from_before_and_after_an_upgrade(upgrade, earlier, later):
     rig = network().start().run(12)
     late, *others = rig.hosts
+    rig.meddle = without_keys
     hand_over(rig, rig.relays[0], 0)
     old = rig.run(5).stop(rig.hosts).disks()
     for heir in range(earlier):

@@ -3,14 +3,14 @@
 import pytest
 
 from hearthnet.ledger.follow import checkpoints, disk
-from hearthnet.ledger.follow.messages import BRANCH, WantKeys
+from hearthnet.ledger.follow.messages import BRANCH
 from hearthnet.ledger.state.transactions import Decree, Restrict, Retract, Revoke, encode_transaction
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
 from tests.ledger.test_witness_limits import carry, is_stopped_by, make_a_verdict, network, roll_back
-from tests.ledger.test_witnesses import Witnessed
+from tests.ledger.test_witnesses import Witnessed, without_keys
 
 
 def restrict(rig: Witnessed) -> None:
@@ -112,7 +112,7 @@ def banned_beyond_a_hand_over(aware: int, **options) -> Witnessed:
     They have only their word for it, since they can't show that committee's keys.
     """
     old = (rig := unrefereed()).disks()
-    rig.meddle = lambda sender, receiver, message: None if isinstance(message, WantKeys) else message
+    rig.meddle = without_keys
     rig.stop(rig.hosts[aware:])
     hand_over(rig, rig.relays[0], 0)
     make_a_verdict(rig, rig.hosts[:aware])

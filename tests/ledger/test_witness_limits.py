@@ -19,7 +19,14 @@ from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
-from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
+from tests.ledger.test_witnesses import (
+    Witnessed,
+    certified,
+    replace_the_committee,
+    vouched,
+    with_a_verdict,
+    without_keys,
+)
 
 
 def limit(reason: str) -> pytest.MarkDecorator:
@@ -129,7 +136,7 @@ def test_a_member_who_came_after_the_snapshots_stops_the_ledger(again):
 def test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger(link):
     rig = network().start().run(12)
     late, *others = rig.hosts
-    old, ledger = rig.stop(rig.hosts).disks(), rig.relays[0].ledger
+    old, ledger, rig.meddle = rig.stop(rig.hosts).disks(), rig.relays[0].ledger, without_keys
     hand_over(rig, rig.relays[0], 0)
     if link:
         checkpoints.trust(rig.genesis, late.machine.store, checkpoints.pack(ledger.head, ledger.roster))

@@ -307,6 +307,11 @@ def certified(rig: Rig, head, signers: list[Node]) -> Branch:
     return Branch(head, Certificate(0, Kind.FINALIZE, head.digest(), everyone, signature))
 
 
+def without_keys(sender, receiver, message):
+    """No follower is asked for its committees' keys."""
+    return None if isinstance(message, messages.WantKeys) else message
+
+
 def with_a_verdict(head: Head) -> Head:
     """A later head, which claims a verdict that the ledger lacks."""
     past = replace(head.next_past(), verdicts=head.past.verdicts + 1, chain=bytes(32))

@@ -138,6 +138,7 @@ for another bug.
 - [A long question waited behind all of another program's batch](long_question_waits_behind_anothers_batch.md)
 - [One large word took the spaces from a PDF's line](pdf_large_figure_removes_a_lines_spaces.md)
 - [A root's sign, or a power's power, moved to the line above](pdf_root_or_power_moves_to_another_line.md)
+- [A root in a PDF's power fell to the line](pdf_root_in_a_power_falls_to_the_line.md)
 - [The line over a total made two amounts one fraction](pdf_sum_line_becomes_a_fraction.md)
 - [Short columns of prose were sent side by side](pdf_short_columns_are_interleaved.md)
 - [Nodes on a given-up branch named false causes](nodes_on_a_given_up_branch_name_false_causes.md)

@@ -277,3 +277,29 @@ def test_the_index_of_a_browsers_root_is_not_read_as_a_power(browser):
     # It depends on how the sign and the bar fall on the pixels.
     pages = [[f"<p style='font-size: {8 + n / 10}pt; padding: {n % 7}px'>{root}</p>"] for n in range(60)]
     assert not [text for text in pdf_text._pages(Chromium(browser).print(pages)) if "64^{3}" in text]
+
+
+@pytest.mark.parametrize("program", [Chromium, Typst])
+def test_a_root_in_a_power_stays_in_it(request, tmp_path, monkeypatch, program):
+    furnish(tmp_path, monkeypatch)
+    printer = program(request.getfixturevalue("browser") if program is Chromium else tmp_path)
+    formulas = {
+        Chromium: {
+            "3<sup>√4</sup>": "3^{√ 4}",
+            "2<sup>5√n</sup>": "2^{5 √ n}",
+            "x<sub>√2</sub>": "x_{√ 2}",
+            "3√4": "3 √ 4",
+        },
+        Typst: {
+            "$3^sqrt(4)$": "3^{√ [Bar over: 4]}",
+            "$3^(-sqrt(4))$": "3^{\N{MINUS SIGN} √ [Bar over: 4]}",
+            "$3^overline(4)$": "3^{[Bar over: 4]}",
+            "$3^sqrt(1/2)$": "3^{√ [Bar over: [1 over 2]]}",
+            "$3 sqrt(4)$": "3 √ [Bar over: 4]",
+            "$3 sqrt(1/2)$": "3 √ [Bar over: [1 over 2]]",
+        },
+    }[program]
+    cases = [(formula, size) for formula in formulas for size in (10, 12, 15)]
+    file = printer.print([[printer.line("It is", formula, "long.", size=size)] for formula, size in cases])
+    read = [text.partition("\n")[2] for text in pdf_text._pages(file)]
+    assert read == [f"It is {formulas[formula]} long." for formula, _ in cases]

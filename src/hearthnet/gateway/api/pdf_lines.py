@@ -22,6 +22,7 @@ HIDDEN = "[Hidden text is left out]"
 DRAWING = "[Drawing]"
 # These two open before words, and a bracket closes them. They claim no meaning: a chart's grid overlaps too.
 CROSSED, FRAMED = "[Overlapped, perhaps struck out: ", "[Drawing around: "
+BARRED = "[Bar over: "
 
 # These are in font sizes. The widest gap in a cell, one that is written as two spaces, and a usual space.
 _GAP, _DOUBLE, _SPACE = 0.95, 0.7, 0.35
@@ -110,12 +111,24 @@ class _Cell:
                 return True
         return False
 
+    def script(self, at: int) -> str:
+        """^ if that word is raised, and _ if it is lowered."""
+        main, word, small = self.main, self.words[at], 0.9 * self.main.size
+        for after in islice(self.words, at + 1, None):  # A root's sign stands where its number does.
+            if not (word.text.startswith("√") and (word.size < small or after.text.startswith(BARRED))):
+                break
+            word = after
+        rise, smaller = (main.base - word.base) / main.size, word.size < small
+        if word.mark == FRAMED or (word.loose and not (smaller and word.text.startswith(BARRED))):
+            return ""
+        slack = 0.1 if smaller else _LEVEL
+        # A fraction under a bar is small, and a little raised, and yet no power.
+        return "^" if rise > (_LEVEL if word.loose else slack) else "_" if rise < -slack else ""
+
     def spell(self) -> str:
         main, parts = self.main, list[tuple[str, list[Word]]]()
-        for word in self.words:
-            rise, smaller = (main.base - word.base) / main.size, word.size < 0.9 * main.size
-            level = word.loose or word.mark == FRAMED or abs(rise) <= (0.1 if smaller else _LEVEL)
-            script = "" if level else "^" if rise > 0 else "_"
+        for at, word in enumerate(self.words):
+            script = self.script(at)
             if parts and parts[-1][0] and (script == parts[-1][0] or word.size < 0.9 * parts[-1][1][0].size):
                 parts[-1][1].append(word)  # A power may have a power.
             else:

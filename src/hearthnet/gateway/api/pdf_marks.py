@@ -10,7 +10,7 @@ from statistics import median
 from typing import Generic, TypeVar
 
 from hearthnet.gateway.api.pdf_ink import THIN, Box, Ink, around, is_like
-from hearthnet.gateway.api.pdf_lines import CROSSED, DRAWING, FRAMED, HIDDEN, Word, one_line
+from hearthnet.gateway.api.pdf_lines import BARRED, CROSSED, DRAWING, FRAMED, HIDDEN, Word, one_line
 
 T = TypeVar("T")
 
@@ -125,7 +125,7 @@ class Marks:
             spanned, whole, loose = under, around([bar, lower]), True
             if root:
                 _add_index(root, [each for each in near if each.size < 0.9 * size], bar)
-            text, base = f"[Bar over: {one_line(under)}]", max(under, key=lambda each: each.size).base
+            text, base = f"{BARRED}{one_line(under)}]", max(under, key=lambda each: each.size).base
         else:
             return False
         for each in spanned:

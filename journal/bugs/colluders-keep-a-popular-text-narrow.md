@@ -17,6 +17,7 @@ That text had 5% of the queries and 37% of the slowest hundredth. Without it p99
 Only the last was built.
 
 **Fix.** A counting host may add a slot. A first turn that drew the lot, and has tried every slot, goes next to one of the two. Two such turns within 35 s add a slot, which is honest six times in seven, and goes on from there.
+A tester, which was a model, found that our first fix missed slots that both accept and stall, since the query then only hedges. A hedge now goes there too.
 Colluders now need four given hosts, which they have for 1 text in 2,000.
 
 **Cost.** Such a turn may be read by a host without the text cached, where it would have gone back to a slot that declined. That is a sixteenth of the first turns that try every slot.
@@ -24,4 +25,4 @@ Colluders now need four given hosts, which they have for 1 text in 2,000.
 **Still open.** A text's first slots are its counting hosts, for 10 to 20 minutes after it is listed. And colluders who have both of those can keep a text from being listed at all, unless its prompts spill to other hosts.
 The benchmark's ageing lists every text just before the load, so its calm stretch is in those minutes, and **this fix can't show there.**
 
-**Tests.** `tests/routing/test_slots.py::test_a_text_whose_only_slots_refuse_it_and_ask_for_no_more_still_gains_slots`. The same test of a text that has its first slots is expected to fail.
+**Tests.** `tests/routing/test_slots.py::test_a_text_whose_only_slots_refuse_it_and_ask_for_no_more_still_gains_slots`, and `::test_so_does_one_whose_only_slots_stall`. The first, for a text that has its first slots, is expected to fail.

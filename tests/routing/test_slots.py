@@ -4,6 +4,7 @@ import json
 from argparse import Namespace
 from collections import Counter
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -99,6 +100,17 @@ def test_a_text_whose_only_slots_refuse_it_and_ask_for_no_more_still_gains_slots
     for captor in (captors := slots_of(network)):
         network.hosts[captor].drain()
     # Each gateway asks once, as in a large network, so none has learned to pass them by.
+    play(network, 12, 1, application)
+    network.world.run(10)
+    assert slots_of(network) > captors
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_so_does_one_whose_only_slots_stall(all_drawn, seed):
+    network = declared(seed=seed, hosts=24, gateways=12, epoch_seconds=45.0)
+    network.world.run(90)
+    for captor in (captors := slots_of(network)):
+        network.hosts[captor].generate = lambda call, order: Mock()
     play(network, 12, 1, application)
     network.world.run(10)
     assert slots_of(network) > captors

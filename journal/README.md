@@ -30,6 +30,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |
 | [Timing 0.7.0](timing-0-7-0.md) | The main job, long prompts and a heavy gateway beside 0.6.0, and the targets missed |
+| [Timing 0.8.0](timing-0-8-0.md) | The main job, stallers, agents and documents beside 0.7.0: every run, and the targets missed |
 | [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |
 | [Checking 0.7.0](checking-0-7-0.md) | 226 scripts of earlier bugs and 870 random scenarios, what failed beside 0.6.0, two regressions, and what was adapted |
 | [Checking the fixes](checking-the-fixes.md) | Records against every promise, and random scenarios beside 0.5.0 |

@@ -1,6 +1,6 @@
 # Spreading a full cache's losses
 
-**Two changes take about 0.05 s off the honest tail, and 0.15 s where caches are tight. The targets of 0.8 and 0.6 s are still missed.**
+**Two changes take about 0.05 s off the honest tail, and 0.15 s where caches are tight. The target of 0.8 s is still missed.** We didn't time `peak-ram`, whose tail has few evictions.
 
 **Problem.** At full size most of the slowest hundredth [read something again](where-the-time-goes.md#the-missing-hits-6c503345). A full cache trimmed 0.3 s from each context, and then dropped whole ones.
 One host in five also refused a pin. A study with a model of all 3,000 hosts proposed three changes, and three shares for long prompts. Its own single runs disagreed, so we measured each part again.
@@ -48,6 +48,19 @@ Meanwhile spares were turned away, had a queue, or were sent the whole conversat
 | `modest+ambush` | 1.77, 1.070, 17.5 | 1.77, 1.076, 17.5 |
 
 So the gain is small, and only where spares are often slow. Among honest hosts it may cost 0.01 s, since the return is read ahead of other prompts.
+
+## On real processes
+
+These are 30 aged honest hosts and 12 relays, for 170 s, on fresh seeds. `d839cf5c` ran beside itself without both changes, on three cores each. No answer was wrong or failed, and the load was at most 0.06 s late at p99.
+
+| Without, with | Seed 31 | Seed 32 | Seed 33 | All 10,235 queries |
+|---|---|---|---|---|
+| Median | 0.22, 0.23 | 0.23, 0.25 | 0.24, 0.26 | 0.232, 0.247 |
+| p99 | 1.30, 0.85 | 1.00, **1.18, worse** | 1.09, 0.87 | **1.10, 0.95** |
+| First turns without a listed text | 122, 63 | 118, 168 | 26, 11 | 266, 242 |
+
+Each run draws its own sharing lot, and each pair's winner had fewer unlisted texts. So no pair shows the gain, and the pooled figure is rough. Hits were 86.2 and 85.9%.
+One run on 80 hosts, with the first change only, had 0.97 s. Its six cores were too few, and the load was 0.18 s late.
 
 ## What the full size could still gain
 

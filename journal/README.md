@@ -255,6 +255,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Where the time goes](where-the-time-goes.md) | A first token by phase, at full size, beside the limit |
 | [The tail of the paths](the-tail-of-the-paths.md) | Lying relays make it, and quicker repairs gain little |
 | [Keeping a conversation's routes](keeping-routes.md) | Later turns take the routes that worked; what a threshold of one would gain |
+| [Repairing sooner](repairing-sooner.md) | Quicker repairs are worth 0.06 s and stayed out; what a spare's choice cost; stallers hide in the honest tail |
 | [Ageing a benchmark](ageing-a-benchmark.md) | `--age` replays only what could list a text, and how that compares with waiting |
 | [Comparing releases](comparing-releases.md) | Run 0.3.0 and 0.4.0 in turn on one machine, and the figures of earlier commits |
 | [The peak among colluders](the-peak-among-colluders.md) | Thirty minutes with nothing switched off: the tail, heavy users and epoch turns |

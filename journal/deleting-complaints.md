@@ -22,7 +22,7 @@ The first row is the one that 0.7.0's benchmark showed, since its stallers never
 ## What it costs
 
 Stallers that don't abuse complaints keep their conversations. Among 80 simulated hosts they read 20% of them, and not 6%. `test_stallers_lose_most_of_their_conversations` passed for such stallers, and is now expected to fail.
-On real processes, 0.6.0 had no complaints and a p99 of 2.1 s among stallers, where 0.7.0 had 1.5. We have not timed this code there.
+On real processes, 0.6.0 had no complaints and a p99 of 2.1 s among stallers, where 0.7.0 had 1.5. This code has [2.0](repairing-sooner.md#stallers).
 
 Honest networks should regain the [0.14 s](complaints-at-doors.md#what-honest-networks-pay). An entry no longer sees that a host was late, by a complaint's size. The source lost 150 lines and three tuned thresholds.
 

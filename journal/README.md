@@ -218,6 +218,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [A host's memory](a-hosts-memory.md) | Pages only as the cache fills, copies by the block, and why an 8 GiB card fits six streams |
 | [Eviction beside pins](eviction-beside-pins.md) | Trim 0.4 s from each, and then whole contexts. Only room moves the tail |
+| [Agents that fan out](agents-that-fan-out.md) | The lot misses heavy users, so their prompts had too few slots, and main memory saved each context after every turn |
 | [Long private prompts](long-private-prompts.md) | Spreading mattered most, a cached turn goes first, and no order halves a call's wait for jurors |
 | [What caches can reach](what-caches-can-reach.md) | Bounds on the honest tail, short turns earn no slots, and the rules of eviction, doors and slots that lost |
 | [Spreading a cache's losses](spreading-a-caches-losses.md) | A loss costs its square, a host that declined is asked again in time, and what the full size could still gain |

@@ -24,6 +24,8 @@ The simulator withdraws the dead only after that minute. A ring's window then al
 
 ## Demand
 
+The two upper weights have since [moved and risen](agents-that-fan-out.md#too-few-slots).
+
 **Problem.** Only first turns earned slots, once for each gateway in five minutes. An agent's conversation has a dozen turns and eight times a chat's tokens, so three applications had 14 slots among 40 hosts.
 These are the agents of `experiments/routing/long_prompts.py`, on 40 hosts with main memory, for 200 s.
 

@@ -122,6 +122,7 @@ for another bug.
 ## Fixed
 
 - [A dropped share makes its host late](a-dropped-share-makes-its-host-late.md)
+- [Conversations that began alike uploaded their histories at every turn](branches-upload-their-histories.md)
 - [A denied key leads a call astray](a-denied-key-leads-a-call-astray.md)
 - [A missing folder or a huge number ended in a traceback](odd-arguments-end-in-tracebacks.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)

@@ -1,8 +1,13 @@
 """Whole relays in a simulated world: the ledger wastes no time once over a third of its seats start again."""
 
+from functools import partial
+from itertools import count
+from unittest.mock import Mock
+
 import pytest
 
 from hearthnet.lab.network import Network
+from hearthnet.ledger.consensus.feed import Feed
 from hearthnet.ledger.consensus.member import VIEW_SECONDS
 from hearthnet.ledger.follow.blocks import Kind
 from hearthnet.ledger.follow.messages import PATIENCE_SECONDS, Certified, Follow, Nonce, RollCall
@@ -187,3 +192,17 @@ def test_a_silent_relay_costs_a_follower_that_awaits_jurors_only_its_patience(se
     rig.meddle = meddle
     assert rig.world.run_until(lambda: follower.ledger.hurry() or asked, 3)
     assert rig.world.run_until(lambda: len(asked) > 1, PATIENCE_SECONDS + 0.1)
+
+
+@pytest.mark.parametrize("looks", range(2, 8))
+def test_a_request_that_lapses_as_the_block_comes_stops_no_other(looks):
+    rig, (asker, relay, *rest) = at_a_block(0)
+    halt(rig, rest[-3:])
+    # As on a real clock, time passes between any two looks at it.
+    runtime = Mock(wall=relay.machine.wall, now=partial(next, count(0, PATIENCE_SECONDS / looks)))
+    feed = Feed(runtime, relay.ledger.chain, Mock(), lambda: None, lambda: False)
+    patient, height = Mock(backlog=0), relay.ledger.height
+    feed.on_request(patient, Follow(height, whole=True))
+    feed.on_request(relay.link_to(asker), Follow(height, whole=True, wait=False))
+    feed.on_advance()
+    assert patient in feed._waiting

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cachetools import LRUCache, TTLCache
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from hearthnet.ledger.consensus import branches
@@ -45,8 +45,6 @@ REQUEST_BYTES = 16 << 10
 MAX_BACKLOG_BYTES = 1 << 20
 # Followers are spread over the last five or so heights, and each height's page is encoded once.
 MAX_CACHED_PAGES = 16
-# More links than a relay takes.
-MAX_PASSING = 1 << 16
 
 # A relay can afford all the receipts that a host shows at once, and those that it asks for later.
 assert MAX_LOOSE_ENDS * REQUEST_BYTES <= LINK_BURST_BYTES // 8
@@ -71,8 +69,8 @@ class Feed:
         self._newest_outlook: Outlook | None = None
         """That of the newest roster, once someone has asked."""
         self._waiting: dict[Link, Follow] = {}
-        self._passing: TTLCache[Link, Follow] = TTLCache(MAX_PASSING, PATIENCE_SECONDS, runtime.now)
-        """Everything waits for the block that ends a halt. A relay's repeat does so only until its next."""
+        self._passing: dict[Link, tuple[Follow, float]] = {}
+        """Everything waits for the block that ends a halt. A relay's repeat does so until its next is due."""
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
         self.unsynced = False
@@ -100,8 +98,9 @@ class Feed:
     def on_advance(self) -> None:
         self._pages.clear()
         self._newest_outlook = None
-        waiting, self._waiting = dict(self._passing) | self._waiting, {}
-        self._passing.clear()
+        now = self._runtime.now()
+        passing = {link: request for link, (request, until) in self._passing.items() if now < until}
+        waiting, self._waiting, self._passing = passing | self._waiting, {}, {}
         for link, request in waiting.items():
             self._follow(link, request)
 
@@ -138,7 +137,7 @@ class Feed:
         elif request.wait or (self._is_old() and not request.whole):
             self._waiting[link] = request
         elif self._is_old():
-            self._passing[link] = request
+            self._passing[link] = request, self._runtime.now() + PATIENCE_SECONDS
 
     def _withholds(self, request: Follow | WantHandovers) -> bool:
         # Guard: test_a_stopped_relay_leads_no_one_onto_its_branch

@@ -1,5 +1,7 @@
 # Returning from a power cut
 
+[Returning sooner](returning-sooner.md) has the later work on this.
+
 **Problem.** In [the peak](large-runs.md#the-peak-of-070), service returned 24.7 s after a third of the relays were started again, where 15 are allowed. Restarted seats said that their clocks were 2 to 3 s off.
 
 **Result.** [A second peak](large-runs.md#the-peak-again) returned after 18.4 s, which still misses.

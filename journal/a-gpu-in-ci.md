@@ -23,9 +23,10 @@ are tests of the cache on tiny models, unchanged.
 The tests took 147 s with three workers, on five shared cores and with no compiled shaders cached. Each figure is from one run.
 The stage builds at low priority beside the others, of which the longest takes seven minutes.
 
-**One crash is unexplained.** In the very first run, with the matrices still on, one worker had a segmentation fault in
+**One crash was long unexplained.** In the very first run, with the matrices still on, one worker had a segmentation fault in
 `llama_backend_init`. It did not recur in 280 further starts, three or four at once.
 It came a second time in another machine's first run, under heavy load. We suspected a race for Mesa's empty cache of shaders, but 24,000 forked starts and 1,028 fresh ones, with and without a cache, had no crash.
+It was [a race for another folder](bugs/hosts-that-start-together-crash-in-mesa.md).
 
 **What it can't show.** A software device rounds as its shaders say, not as CUDA or a card's matrix units do.
 [That question is open](on-a-real-gpu.md#still-unmeasured).

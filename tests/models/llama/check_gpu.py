@@ -3,7 +3,11 @@
 They fail without a GPU, so pytest collects this file only if it is named.
 """
 
+import os
 import re
+import shutil
+import subprocess
+import sys
 from contextlib import closing
 from functools import partial
 
@@ -86,3 +90,30 @@ def test_honest_hosts_pass_each_other(hear, host, juror):
 def test_a_juror_on_the_gpu_passes_no_answer_from_cheaper_weights(hear, weights, tmp_path):
     native.quantize(weights, cheap := tmp_path / "cheap.gguf", "Q4_0", 1)
     assert not {Grade.PASS, None} & set(hear("cpu", "gpu", cheap))
+
+
+START_TOGETHER = """
+import os, sys, time
+from hearthnet.models.llama import native
+
+moment = time.time() + 0.1
+for _ in range(4):
+    if not os.fork():
+        while time.time() < moment:
+            pass
+        native.llama.llama_backend_init()
+        os._exit(0)
+sys.exit(any([os.wait()[1] for _ in range(4)]))
+"""
+
+
+def test_processes_that_are_a_users_first_to_start_vulkan_may_start_together(monkeypatch):
+    """Each round has a new user, for whom Mesa has no folder yet."""
+    if subprocess.run(["unshare", "--user", "true"], check=False).returncode:
+        pytest.skip("needs user namespaces")
+    monkeypatch.delenv("XDG_RUNTIME_DIR", raising=False)
+    for user in range(first := (1 << 30) + 100 * os.getpid(), first + 20):
+        words = "unshare", f"--map-user={user}", sys.executable, "-c", START_TOGETHER
+        ended = subprocess.run(words, capture_output=True, text=True, check=False)
+        shutil.rmtree(f"/tmp/xdg-runtime-mesa-{user}", ignore_errors=True)
+        assert not ended.returncode, ended.stderr

@@ -1,6 +1,7 @@
 """The calls into llama.cpp. A `Context` may be used from one thread at a time."""
 
 import ctypes
+import os
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -43,6 +44,10 @@ def _log(level: int, text: bytes, user_data: object) -> None:
 _LOG = llama.llama_log_callback(_log)
 llama.llama_log_set(_LOG, ctypes.c_void_p())
 clear_by_freeing(llama.llama_cpp._lib)
+# Mesa's folder. Mesa makes it as Vulkan starts, and crashes if another process does so at the same moment.
+if sys.platform == "linux" and hasattr(llama.llama_cpp._lib, "ggml_backend_vk_reg"):
+    with suppress(OSError):
+        os.mkdir(f"/tmp/xdg-runtime-mesa-{os.getuid()}", 0o700)
 
 
 @contextmanager

@@ -85,9 +85,12 @@ def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
     assert is_stopped_by(roll_back(rig.run(1), old, others, 0).run(120), late)
 
 
+@pytest.mark.parametrize("keys", [True, False])
 @pytest.mark.parametrize("seed", range(2))
-def test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check(seed):
-    """Whole nodes, whose links close when a message is refused."""
+def test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check(seed, keys, monkeypatch):
+    """Whole nodes, whose links close when a message is refused. Without keys, the way back is long."""
+    if not keys:
+        monkeypatch.setattr("hearthnet.ledger.follow.witness.Witness.on_want_keys", lambda *_: None)
     parameters = Parameters(committee_seats=4, snapshot_blocks=8, epoch_seconds=10)
     net = Network(seed, relays=8, hosts=6, gateways=0, parameters=parameters).start()
     late = lose_a_branch(net, 100, 200)

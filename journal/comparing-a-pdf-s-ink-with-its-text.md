@@ -59,7 +59,7 @@ So the limit of 10 s holds about half as many pages of tables. In the first page
 
 ## What still has no mark
 
-- A choice that is shown only by bold type. [Underlines, colours and shaded cells](bugs/a-choice-is-shown-only-by-its-look.md) got marks later.
+- A choice that is shown only by the size of its type. [Other looks](marking-a-pdf-s-looks.md), underlines and grounds among them, got marks later.
 - A bar of a chart that is long, and no thicker than about 5 pt. It is a rule.
 - A frame around a whole line, an upright rule through a word, and a long line through only the tips of letters.
 - [A font whose map is false](bugs/a-pdf-can-misname-its-letters.md).
@@ -67,7 +67,7 @@ So the limit of 10 s holds about half as many pages of tables. In the first page
 ## The test
 
 LibreOffice, Chromium and Typst print about 100 pages each from a seed, and each page must be read as it was written. That takes about 15 s on three cores.
-At first the programs used the machine's fonts, and the test failed when another font was installed. They now get seven fixed ones.
+At first the programs used the machine's fonts, and the test failed when another font was installed. They now get eight fixed ones.
 
 ## The sandbox
 

@@ -115,6 +115,7 @@ for another bug.
 
 ## Kept by choice
 
+- [Stress in a PDF's prose gets marks](pdf_prose_with_a_colon_gets_marks.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [An upgrade goes on without the one relay that committed the last block](an-upgrade-goes-on-without-the-last-committer.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -141,6 +142,7 @@ for another bug.
 - [One large word took the spaces from a PDF's line](pdf_large_figure_removes_a_lines_spaces.md)
 - [A root's sign, or a power's power, moved to the line above](pdf_root_or_power_moves_to_another_line.md)
 - [A root in a PDF's power fell to the line](pdf_root_in_a_power_falls_to_the_line.md)
+- [Common forms' choices still had no mark](pdf_common_choices_still_get_no_mark.md)
 - [The line over a total made two amounts one fraction](pdf_sum_line_becomes_a_fraction.md)
 - [Short columns of prose were sent side by side](pdf_short_columns_are_interleaved.md)
 - [Nodes on a given-up branch named false causes](nodes_on_a_given_up_branch_name_false_causes.md)

@@ -8,7 +8,7 @@ It was listed as a limit when [ink came to be compared with text](../comparing-a
 
 **Cause.** Colours, grounds and underlines were all taken for furniture, so that prose and tables have no marks.
 
-**Fix.** Each word has a look: its colour, its ground's, and whether it is underlined. A few plain words are marked, as in `Yes/[Underlined: No]`, if their look differs from that of words beside them, or a number's from that of numbers.
+**First fix, since replaced.** Each word has a look: its colour, its ground's, and whether it is underlined. A few plain words are marked, as in `Yes/[Underlined: No]`, if their look differs from that of words beside them, or a number's from that of numbers.
 A label up to its colon or question mark doesn't count, nor a row's heading, nor running prose. We counted the lines that gained a mark, of 4,757 in the first three pages of 46 manuals. None is a form, so all are needless.
 
 | Marked | Lines |
@@ -20,9 +20,17 @@ A label up to its colon or question mark doesn't count, nor a row's heading, nor
 
 The last was chosen since a black question may have one red option and grey others.
 
-**Open.** Bold type gets no mark, since headings and labels use it so freely. Nor does a choice in running prose that has no label, among options that each have their own line, or in a row's first cell if the next row's looks the same.
-
-**Cost.** A link in a short line, or a table's shaded last column, gets a needless mark. In three alternating runs on a busy core, the reader took 3.2 to 3.8 s for 20 pages of prose before, and 3.4 to 3.9 now.
+In three alternating runs on a busy core, the reader took 3.2 to 3.8 s for 20 pages of prose before, and 3.4 to 3.9 now.
 Ten pages of tables took 2.0 to 2.3 s and now 2.3 to 2.5, and ten that are all underlined 2.6 to 3.2 and now 3.4 to 3.8.
 
-**Tests.** The choices in `test_printed_pages_are_read_as_they_were_written`. `test_a_choice_in_bold_type_is_marked` is expected to fail.
+**Second fix.** That [missed common forms](pdf_common_choices_still_get_no_mark.md). Now [every word that stands out is marked](../marking-a-pdf-s-looks.md), bold and italic ones too.
+
+**Open.** These can't be told from headings and from a table's style, which get no marks:
+
+- A choice that differs only in the size or family of its type, or that is a whole line in a size of its own.
+- A whole row of a ruled table, and first cells that differ in words and share a look.
+
+Nor is bold seen in a Type 3 font, which has no name. Chromium makes one for a font that has no bold of its own.
+
+**Tests.** The choices in `test_printed_pages_are_read_as_they_were_written`, and `test_a_choice_in_bold_type_is_marked`.
+`test_a_choice_in_larger_type_is_marked` and `test_a_chosen_row_of_a_ruled_table_is_marked` are expected to fail.

@@ -19,6 +19,7 @@ from PIL import Image
 # Debian's, from fonts-dejavu-core, fonts-noto-core, fonts-droid-fallback and fonts-urw-base35.
 FONTS = [
     "truetype/dejavu/DejaVuSerif.ttf",
+    "truetype/dejavu/DejaVuSerif-Bold.ttf",
     *(f"truetype/noto/NotoSans{each}-Regular.ttf" for each in ("Bengali", "Devanagari", "Tamil", "Thai")),
     "truetype/droid/DroidSansFallbackFull.ttf",
     "opentype/urw-base35/StandardSymbolsPS.otf",
@@ -111,6 +112,12 @@ class Chromium:
     def underlined(self, words):
         return f"<u>{words}</u>"
 
+    def bold(self, words):
+        return f"<b>{words}</b>"
+
+    def italic(self, words):
+        return f"<i>{words}</i>"
+
     def red(self, words):
         return f"<span style='color: #cc0000'>{words}</span>"
 
@@ -196,6 +203,12 @@ class Typst:
 
     def underlined(self, words):
         return f"#underline[{words}]"
+
+    def bold(self, words):
+        return f"#strong[{words}]"
+
+    def italic(self, words):
+        return f"#emph[{words}]"
 
     def red(self, words):
         return f'#text(rgb("#cc0000"))[{words}]'
@@ -338,6 +351,12 @@ class LibreOffice:
 
     def underlined(self, words):
         return self._span(words, 'style:text-underline-style="solid"')
+
+    def bold(self, words):
+        return self._span(words, 'fo:font-weight="bold"')
+
+    def italic(self, words):
+        return self._span(words, 'fo:font-style="italic"')
 
     def red(self, words):
         return self._span(words, 'fo:color="#cc0000"')

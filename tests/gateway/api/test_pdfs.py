@@ -162,7 +162,8 @@ def test_a_form_is_read_as_it_is_shown_though_merging_lost_its_list_of_fields(fr
     notes = b"""4 0 R <</Subtype /Widget /FT /Ch /Ff 2097152 /T (f1) /TU (Allergies) /Rect [0 50 99 110]
         /Opt [[(1) (Nuts)] [(2) (Eggs)] [(3) (Fish)]] /V [(1) (3)]>>"""
     text = read(front, pdf(says("Form"), notes=notes))
-    assert " ".join(text.split()[2:]) == "Form Nuts Eggs [Chosen: Nuts, Fish] Fish Oslo"
+    lit = "[Colour #ffffff, Ground #003371:"
+    assert " ".join(text.split()[2:]) == f"Form {lit} Nuts] Eggs [Chosen: Nuts, Fish] {lit} Fish] Oslo"
 
 
 def test_words_that_a_reader_struck_out_are_named(front):
@@ -480,11 +481,17 @@ def test_a_font_that_misnames_its_letters_is_not_believed(front):
     assert "900" not in read(front, file.replace(old, b"/ToUnicode 4 0 R".ljust(len(old))))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Headings and labels are bold too")
 def test_a_choice_in_bold_type_is_marked(front):
     file = pdf(b"BT /Plain 9 Tf 20 400 Td (Smoker? Yes ) Tj /Arabic 9 Tf (No) Tj ET")
     old = b"Helvetica /Encoding <</Differences [97 /uni0627]>>"
-    assert "Yes No" not in read(front, file.replace(old, b"Helvetica-Bold".ljust(len(old))))
+    assert read(front, file.replace(old, b"Helvetica-Bold".ljust(len(old)))).endswith("Yes [Bold: No]")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Headings differ in size too")
+def test_a_choice_in_larger_type_is_marked(front):
+    assert "Yes No" not in read(
+        front, pdf(b"BT /Plain 9 Tf 20 400 Td (Smoker? Yes ) Tj /Plain 12 Tf (No) Tj ET")
+    )
 
 
 def test_a_layer_that_is_off_stays_off_beside_an_annotation(front):

@@ -54,12 +54,24 @@ def reads(*parts):
     return check
 
 
+def has_only(*parts):
+    """A check that the page has just those words, in any order."""
+
+    def check(text):
+        assert sorted(text.split()) == sorted(" ".join(parts).split())
+
+    return check
+
+
 def prose(printer, random):
     parts = [words(random, count) for count in (3, 50, 2, 40)]
-    title, first, stressed, rest = parts
+    title, first, middle, rest = parts
     size = random.randint(8, 13)
     yield (
-        [printer.line(title, size=20), printer.line(first, printer.underlined(stressed), rest, size=size)],
+        [
+            printer.line(*map(printer.bold, title.split()), size=20),
+            printer.line(first, middle, rest, size=size),
+        ],
         reads(*parts),
     )
     yield [printer.columns(flowing := words(random, 90))], reads(flowing)
@@ -136,7 +148,10 @@ def forms(printer, random):
     entries = [(name, amount(random)) for name in ("Income", "Debts")]
 
     def check(text):
-        assert text.replace(FRAMED, "").replace("]", "").split() == [*entries[0], *entries[1]]
+        assert re.sub(rf"{re.escape(FRAMED)}|\[Underlined: |\]", "", text).split() == [
+            *entries[0],
+            *entries[1],
+        ]
 
     yield [printer.line(name, printer.entry(value)) for name, value in entries], check
     options = random.sample(["No", "Yes", "Single", "Married"], 3)
@@ -146,7 +161,9 @@ def forms(printer, random):
 
 
 def choices(printer, random):
-    for look, mark in (printer.underlined, "[Underlined: "), (printer.red, "[Colour #cc0000: "):
+    looks = {"Underlined": printer.underlined, "Colour #cc0000": printer.red}
+    for name, look in (looks | {"Bold": printer.bold, "Italic": printer.italic}).items():
+        mark = f"[{name}: "
         blocks, parts = [], []
         for options, between in (["Yes", "No"], "/"), (["single", "gypsy", "not sure"], " "), ("12345", " "):
             question, chosen = words(random, 3).title() + random.choice("?:"), random.choice(options)
@@ -154,13 +171,24 @@ def choices(printer, random):
             blocks.append(printer.line(question, shown, size=random.randint(9, 13)))
             parts += question, between.join(f"{mark}{each}]" if each == chosen else each for each in options)
         yield blocks, reads(*parts)
-        name, value = words(random, 2), amount(random)
-        labelled = [
-            printer.line(look("Name:"), name),
-            printer.line("Name:", look(name)),
-            printer.line("Due", look(value)),
+        options = random.sample(["Single", "Married", "I would rather not say"], 3)
+        chosen = random.choice(options)
+        listed = [look(each) if each == chosen else each for each in options]
+        said = [f"{mark}{each}]" if each == chosen else each for each in options]
+        yield [printer.line(each, size=12) for each in listed], reads(*said)
+        yield [printer.bullets(listed, 12)], reads(*(f"• {each}" for each in said))
+        # A table's head and its first column are no choices, though their cells have two lines.
+        rows = [["Name", "Sum paid in all", "Day"], ["Anna", "12", "3"], ["Boris Carla Dario", "45", "6"]]
+        shown = [
+            [each if n and at else look(each) for at, each in enumerate(row)] for n, row in enumerate(rows)
         ]
-        yield labelled, reads("Name:", name, "Name:", name, "Due", value)
+        yield (
+            [
+                printer.line(first := words(random, 12), size=12),
+                printer.table(shown, [70] * 3, 12, True, "left"),
+            ],
+            has_only(first, *map(" ".join, rows)),
+        )
     rows = [["Item", *"ABCDE"], *([words(random, 1), *"12345"] for _ in range(4))]
     picked = [(n, random.randint(1, 5)) for n in range(1, 5)]
     heads, stripe = [(n, 0) for n in range(5)], [(2, at) for at in range(6)]
@@ -215,7 +243,11 @@ def numbers(printer, random):
     yield [printer.line("Give 50", printer.symbol(key) + "g", "daily")], reads(f"Give 50 {letter}g daily")
     yield [printer.line(printer.large("$19"), "buys 12 500 ml")], reads("$19 buys 12 500 ml")
     rows = [[name, str(random.randrange(100, 999))] for name in ("Sales", "Costs", "Profit")]
-    yield [printer.sum(rows)], reads(*map(" ".join, rows))
+    # The line over the total is an underline if it lies close enough.
+    yield (
+        [printer.sum(rows)],
+        lambda text: reads(*map(" ".join, rows))(text.replace(f"[Underlined: {rows[1][1]}]", rows[1][1])),
+    )
 
 
 def formulas(printer, random):
@@ -238,7 +270,7 @@ def formulas(printer, random):
         rows = "<tr><td>125<tr><td style='border-bottom: 1px solid'>250<tr><td>375"
         yield (
             [f"<table style='border-collapse: collapse; font: 10pt sans-serif'>{rows}</table>"],
-            reads("125 250 375"),
+            reads("125 [Underlined: 250] 375"),
         )
 
 
@@ -303,3 +335,70 @@ def test_a_root_in_a_power_stays_in_it(request, tmp_path, monkeypatch, program):
     file = printer.print([[printer.line("It is", formula, "long.", size=size)] for formula, size in cases])
     read = [text.partition("\n")[2] for text in pdf_text._pages(file)]
     assert read == [f"It is {formulas[formula]} long." for formula, _ in cases]
+
+
+def read_as_marked(printer, pages, look, name):
+    """Each page is a paragraph, in which _this_ has that look. Words marked by that name come back so."""
+    shown = (re.sub("_(.+?)_", rf"<span style='{look}'>\1</span>", printer.text(each)) for each in pages)
+    blocks = [[printer.line(each.replace("\n", "<br>"))] for each in shown]
+    texts = (" ".join(each.split()[2:]) for each in pdf_text._pages(printer.print(blocks)))
+    return [re.sub(rf"\[{name}: (.+?)\]", r"_\1_", each) for each in texts]
+
+
+@pytest.mark.parametrize(
+    ("look", "name"),
+    [
+        *((f"text-decoration: underline {each}", "Underlined") for each in ("solid", "dotted", "dashed")),
+        ("font-weight: bold", "Bold"),
+        ("font-style: italic", "Italic"),
+        ("color: blue", "Colour #0000ff"),
+    ],
+)
+def test_the_choices_of_common_forms_are_marked(browser, look, name):
+    gap = "\N{NO-BREAK SPACE}" * 5
+    lines = [
+        f"Smoker? _Yes_ / No {gap} Diabetic? Yes / _No_",
+        f"smoker? _yes_ no {gap} diabetic? yes _no_",
+        "Smoker? _Yes_ No Diabetic? Yes _No_",
+        "Allergies? _Yes_ / No If yes, which:",
+        "Sex: M / _F_ Age: 41",
+        f"Sex: M / _F_ {gap} Age: 41\nHand: _left_ right {gap} Size: 9",
+        "_Mr_ / Mrs / Other:",
+        "Mr / Mrs / _Other:_",
+        "Gift: £500 _£1,000_ £2,000",
+        "Slot: 9:00 _10:30_ 12:00",
+        "Age: _<18_ 18-65 >65",
+        "Tested? Yes No _N/A_",
+        "Rating: -2 _-1_ 0 1 2",
+        "Children: _None_ / 1",
+        "Children: _None_ 1 2 3",
+        "Reply: _I will not be able to come_ / I will come",
+        "Reply: _I will not be able to come_ I will come",
+        "Smoker?\n_Yes_\nNo",
+        "Smoker? Yes/_No_/Sometimes",
+        # These have the shape of running prose.
+        "a) do you smoke at home? _yes_ no\nb) do you smoke at work? yes _no_",
+        "Do you smoke? _Yes_ No If so, say what.\nDo you drink? Yes _No_ If so, say what.",
+        f"{words(Random(1), 30)} and I _do_ / do not agree that the {words(Random(2), 30)}.",
+        f"{words(Random(1), 8)} and I do /\n_do not_ agree that the {words(Random(2), 30)}.",
+    ]
+    assert read_as_marked(Chromium(browser), lines, look, name) == [" ".join(each.split()) for each in lines]
+
+
+@pytest.mark.parametrize("rules", ["border: 1px solid", "border-block: 1px solid"])
+def test_a_tables_own_style_gets_no_mark_and_a_choice_in_it_does(browser, rules):
+    style = f"""<style>table {{border-collapse: collapse}} td, th {{{rules}; padding: 6px 20px}}
+        tr:nth-child(odd) {{background: #eee}} tr:first-child {{background: navy; color: white}}</style>"""
+    rows = "<tr><th>Food<td>{}<td>{}<tr><th>Room<td>{}<td>{}<tr><th>Staff<td>Good<td>Bad"
+    picks = ["Good", "Bad"] * 2, ["<b>Good</b>", "Bad"] * 2, ["Good", "<b>Bad</b>"] * 2
+    pages = [[f"{style}<table><tr><th>Item<th>A<th>B{rows.format(*each)}</table>"] for each in picks]
+    marked = [re.findall(r"\[(.+?)\]", each)[1:] for each in pdf_text._pages(Chromium(browser).print(pages))]
+    assert marked == [[], ["Bold: Good"] * 2, ["Bold: Bad"] * 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A table's head and stripes look the same")
+def test_a_chosen_row_of_a_ruled_table_is_marked(browser):
+    printer, rows = Chromium(browser), [["Plan", "Price"], ["Small", "10"], ["Large", "20"]]
+    pages = [[printer.table(rows, [70] * 2, 10, True, "left", [(n, 0), (n, 1)])] for n in (1, 2)]
+    first, second = (each.split()[2:] for each in pdf_text._pages(printer.print(pages)))
+    assert first != second

@@ -9,11 +9,18 @@ from functools import cache, partial
 
 from pypdfium2 import raw
 
+from hearthnet.gateway.api.pdf_lines import BOLD, ITALIC
+
 UNKNOWN = "\ufffd"
 
 # Fonts that have no Latin letters, whatever a file says. A subset's name begins with a tag.
 _SYMBOL = re.compile(r"(\w{6}\+)?(standard ?sym|symbol(ps|mt|medium|neu)*($|[-, ]))", re.I)
 _PICTURES = re.compile(r"(wing|web) ?dings|dingbats|d050000|marlett|mt.?extra|monotype.?sorts", re.I)
+# As fonts are commonly named, and as TeX's are.
+_STRESSED = {
+    BOLD: re.compile(r"bold|black|heavy|demi|-medi(?!um)|\b(cm|sf|ec)(ss)?b[x\d]", re.I),
+    ITALIC: re.compile(r"ital|obli|(-|bold)it$|\b(cm|sf|ec)(bx)?(ti|sl)\d", re.I),
+}
 _DESCRIBED = re.compile(rb"/Subtype ?/Type3\s[^<>]{0,999}?/FontDescriptor (\d{1,9}) 0 R")
 _NAMED = re.compile(rb"\n(\d{1,9}) 0 obj\s*<</Type ?/FontDescriptor\s[^<>]{0,999}?/FontName ?/([^\s/>]+)")
 # Symbol's fixed encoding, from the space on. Its pieces of brackets are left unknown.
@@ -37,9 +44,24 @@ class Fonts:
 
     def speller(self, text: object) -> Callable[[int], str]:
         """From a code to the letter that this text's font shows for it."""
-        font, name = raw.FPDFTextObj_GetFont(text), ctypes.create_string_buffer(256)
-        raw.FPDFFont_GetBaseFontName(font, name, len(name))
-        return _speller(*[name.value.decode("latin-1")] if name.value else self._nameless)
+        return _speller(*[name] if (name := _name(text)) else self._nameless)
+
+
+def stresses(text: object) -> list[str]:
+    """Those of its font. A program that lacks a bold font may draw the letters' outlines too."""
+    outlined = raw.FPDFTextObj_GetTextRenderMode(text) == raw.FPDF_TEXTRENDERMODE_FILL_STROKE
+    return _stresses(_name(text)) + [BOLD] * outlined
+
+
+def _name(text: object) -> str:
+    font, name = raw.FPDFTextObj_GetFont(text), ctypes.create_string_buffer(256)
+    raw.FPDFFont_GetBaseFontName(font, name, len(name))
+    return name.value.decode("latin-1")
+
+
+@cache
+def _stresses(name: str) -> list[str]:
+    return [stress for stress, sign in _STRESSED.items() if sign.search(name.rpartition("+")[2])]
 
 
 @cache

@@ -183,10 +183,14 @@ class Ink:
     def is_dash(self, bar: Box) -> bool:
         """Whether a rule goes on beyond it."""
         ends = bar.left - 3 * _HALF_GAP, bar.right + 3 * _HALF_GAP
-        return any(self._rows.meets(Box(x, bar.top, x + 1, bar.bottom)) for x in ends)
+        return any(self.is_ruled(x, bar.top, bar.bottom) for x in ends)
 
     def divides(self, box: Box) -> bool:
         return not self.blank and self._columns.meets(box)
+
+    def is_ruled(self, x: int, top: int, bottom: int) -> bool:
+        """Whether a level rule passes there."""
+        return not self.blank and self._rows.meets(Box(x, top, x + 1, bottom))
 
     def is_plain(self, box: Box) -> bool:
         left, right, stride = 4 * max(box.left, 0), 4 * min(box.right, self._width), 4 * self._width
@@ -197,7 +201,12 @@ class Ink:
     @cached_property
     def bars(self) -> list[Box]:
         """Level lines that touch nothing else."""
-        return [box for box, _ in self._edges.patches() if box.height <= min(2 * THIN, box.width - 2)]
+        return _thin(self._edges)
+
+    @cached_property
+    def lines(self) -> list[Box]:
+        """The bars, and the rows of dots or dashes."""
+        return list({*self.bars, *_thin(self._edges.joined(_HALF_GAP, 0))})
 
     def shapes(self) -> list[Box]:
         """All that is no rule, and no short side or round corner between rules."""
@@ -244,6 +253,10 @@ class Ink:
             return None
         inside, outside = (4 * (y * self._width + each) for each in (x, max(box.left - 2, 0)))
         return is_like(self._drawn[inside : inside + 3], self._drawn[outside : outside + 3])
+
+
+def _thin(pixels: _Pixels) -> list[Box]:
+    return [box for box, _ in pixels.patches() if box.height <= min(2 * THIN, box.width - 2)]
 
 
 def is_like(first: bytearray, second: bytearray) -> bool:

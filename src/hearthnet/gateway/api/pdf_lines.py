@@ -13,16 +13,18 @@ from collections.abc import Callable, Iterator
 from copy import copy
 from dataclasses import dataclass, replace
 from itertools import accumulate, groupby, islice, pairwise
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from statistics import median
 
-from hearthnet.gateway.api.pdf_ink import Box
+from hearthnet.gateway.api.pdf_ink import Box, Ink
 
 HIDDEN = "[Hidden text is left out]"
 DRAWING = "[Drawing]"
 # These two open before words, and a bracket closes them. They claim no meaning: a chart's grid overlaps too.
 CROSSED, FRAMED = "[Overlapped, perhaps struck out: ", "[Drawing around: "
 BARRED = "[Bar over: "
+STRESSES = BOLD, ITALIC, UNDERLINED = "Bold", "Italic", "Underlined"
+BLACK = "Colour #000000"
 
 # These are in font sizes. The widest gap in a cell, one that is written as two spaces, and a usual space.
 _GAP, _DOUBLE, _SPACE = 0.95, 0.7, 0.35
@@ -36,9 +38,6 @@ _BAND = 24
 _COLUMNS = 200
 # Of so many cells at the end of a column of prose or at its start, so many run on into the next line.
 _SAMPLE, _FLOWING = 40, 2
-# An option in a form is a few plain words. A space or one of these signs parts it from the next.
-_PARTINGS = "/|,;"
-_OPTION = re.compile(rf"(?:[{_PARTINGS}($€£]?[^\W_][\w'’.%+–-]*\)?[{_PARTINGS}]? ){{1,4}}")  # noqa: RUF001
 # A fraction with a slanted bar, which is no power.
 _SLANTED = re.compile(r" ?\^\{(\d+)\}(?:[/\u2044]_\{(\d+)\}|\u2044(\d+))")
 
@@ -64,7 +63,7 @@ class Word:
     """Whether it has no baseline of its own, as a drawing has none."""
     order: int = 0
     look: frozenset[str] = frozenset()
-    """Its colour, its ground's, and whether it is underlined, each as a mark would name it."""
+    """Its colour, its ground's, and its stresses, each as a mark would name it."""
 
 
 class _Cell:
@@ -159,8 +158,8 @@ def one_line(words: list[Word]) -> str:
     return " ".join(page_text(words).split())
 
 
-def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: False) -> str:
-    """`words` are in the order of their drawing. `divides` tells whether a rule runs down through a place."""
+def page_text(words: list[Word], ink: Ink | None = None) -> str:
+    """`words` are in the order of their drawing. Without the page's ink, rules and looks don't count."""
     if not words:
         return ""
     usual = median([each.size for each in words])
@@ -170,12 +169,13 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
         if len(lines) > 1:  # It is a drop capital.
             first = min(lines, key=attrgetter("base"))
             capital.base, capital.size, capital.right = first.base, first.size, first.left
-    cells = list(_cells(words, divides))
+    cells = list(_cells(words, ink.divides if ink else lambda _: False))
     for cell in cells:
         cell.text, cell.down = cell.spell(), cell.main.base
     _unfold(cells)
     rows, written = _rows(cells), []
-    _mark_choices(rows)
+    if ink:
+        _mark_looks(rows, ink)
     column = _scale(rows, words)
     for row in rows:
         line = ""
@@ -190,47 +190,68 @@ def page_text(words: list[Word], divides: Callable[[Box], bool] = lambda _: Fals
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def _mark_choices(rows: list[list[_Cell]]) -> None:
-    """A form may show a choice by its look alone. So an option that differs from those beside it is marked.
+def _mark_looks(rows: list[list[_Cell]], ink: Ink) -> None:
+    """Marks each word for what its look has beyond the plainest of its line's size, or beyond its table's.
 
-    Running prose stresses words too, and a label or a row's heading differs from the rest. Those get no mark.
+    A form may show a choice by its look alone, and nothing tells that from stress. So both are marked.
     """
-    drawn = sorted((cell for row in rows for cell in row if cell.main.order), key=attrgetter("main.order"))
-    running = set(_prose(drawn))
-    running |= {under for line, under in pairwise(drawn) if line in running}
-    usual = Counter(word.look for cell in drawn for word in cell.words)
-    heads = [None, *((round(row[0].left), row[0].main.look) for row in rows), None]
-    for at, row in enumerate(rows, 1):
-        headed = len(row) > 1 and heads[at] in (heads[at - 1], heads[at + 1])
-        said = [(each, cell) for cell in row[headed:] for each in cell.words if each.look]
-        label = max((after for after, (each, _) in enumerate(said, 1) if each.text[-1] in ":?"), default=0)
-        words = [each for each, cell in said[label:] if (label or cell not in running) and _kind(each)]
-        runs = [list(run) for _, run in groupby(words, attrgetter("look"))]
-        if len(runs) > 1:
-            plain = max((run[0].look for run in runs), key=usual.__getitem__)
-            for word in _options(runs):
-                if word.look != plain and not word.mark:
-                    word.mark = f"[{', '.join(sorted(word.look - plain)) or 'Plain'}: "
-            for cell in row:
-                cell.text = cell.spell()
+    sizes = {cell: round(min(each.main.size for each in row)) for row in rows for cell in row}
+    usual = Counter(word.look for cell in sizes for word in cell.words if word.look)
+    if len(usual) < 2:
+        return
+    looks = defaultdict[int, set[frozenset[str]]](set)
+    for cell, size in sizes.items():
+        looks[size].update(word.look for word in cell.words)
+    ranked = sorted(
+        usual, key=lambda look: (len(look.intersection(STRESSES)), BLACK not in look, -usual[look])
+    )
+    plain = {size: next(filter(some.__contains__, ranked), frozenset()) for size, some in looks.items()}
+    styles = _table_styles(rows, ink)
+    for cell, size in sizes.items():
+        for word in cell.words:
+            if not word.mark and (more := word.look - plain[size] - styles[cell]):
+                word.mark = f"[{', '.join(sorted(more))}: "
+        if any(word.mark for word in cell.words):
+            cell.text = cell.spell()
 
 
-def _options(runs: list[list[Word]]) -> Iterator[Word]:
-    """The words of those runs that stand apart, as words beside words or as numbers beside numbers."""
-    for at, run in enumerate(runs):
-        joints = [(a[-1], b[0]) for a, b in pairwise(runs[max(at - 1, 0) : at + 2])]
-        apart = all(
-            b.left - a.right > _SPACE / 2 * a.size or a.text[-1] in _PARTINGS or b.text[0] in _PARTINGS
-            for a, b in joints
-        )
-        alike = any(_kind(a) == _kind(b) for a, b in joints)
-        if apart and alike and _OPTION.fullmatch("".join(f"{each.text} " for each in run)):
-            yield from run
+def _table_styles(rows: list[list[_Cell]], ink: Ink) -> dict[_Cell, frozenset[str]]:
+    """The look that a ruled table gives a cell: that of its whole row, or of a first column of headings."""
+    bands, above = list[list[_Cell]](), list[_Cell]()  # What stands between one level rule and the next.
+    for row in filter(
+        None, ([cell for cell in row if any(each.look for each in cell.words)] for row in rows)
+    ):
+        if not above or _is_ruled(above, row, ink):
+            bands.append([])
+        bands[-1] += (above := row)
+    styles, heads = defaultdict[_Cell, frozenset[str]](frozenset), []
+    for band in bands:
+        edge = min(cell.right for cell in band)
+        if len(first := [cell for cell in band if cell.left < edge]) < len(band):
+            styles |= dict.fromkeys(band, whole := _shared(band))
+            heads.append((_shared(first) - whole, first))
+    for look, run in groupby(heads, itemgetter(0)):
+        column = [first for _, first in run]
+        if (
+            len({first[0].text for first in column}) > 1
+        ):  # Options are the same in each row, and headings are not.
+            styles |= {cell: styles[cell] | look for first in column for cell in first}
+    return styles
 
 
-def _kind(word: Word) -> int:
-    """2 if it has a letter, 1 if it is a number, and 0 if it has only signs."""
-    return any(map(str.isalpha, word.text)) + any(map(str.isalnum, word.text))
+def _is_ruled(upper: list[_Cell], lower: list[_Cell], ink: Ink) -> bool:
+    """Whether a rule lies between two lines. Unlike an underline, it sticks out, or lies well down."""
+    main, bottom = upper[0].main, int(lower[0].main.base)
+    return any(
+        ink.is_ruled(int(x), int(top), bottom)
+        for line, top in ((upper, main.base), (lower, main.base + _SPACE * main.size))
+        for x in (line[0].left - 2, line[-1].right + _DOUBLE * main.size)
+    )
+
+
+def _shared(cells: list[_Cell]) -> frozenset[str]:
+    """What the looks of all their words have."""
+    return frozenset.intersection(*{word.look for cell in cells for word in cell.words if word.look})
 
 
 def _rows(cells: list[_Cell]) -> list[list[_Cell]]:

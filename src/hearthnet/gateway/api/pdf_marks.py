@@ -1,6 +1,7 @@
 """Puts a mark among a page's words wherever it has ink that they don't account for.
 
-A mark says where ink is, and never what it means. Only rules, ground and underlines go without one.
+A mark says where ink is, and never what it means. Only rules go without one, and ground and
+underlines, which are a part of their words' looks.
 """
 
 import re
@@ -10,7 +11,16 @@ from statistics import median
 from typing import Generic, TypeVar
 
 from hearthnet.gateway.api.pdf_ink import THIN, Box, Ink, around, is_like
-from hearthnet.gateway.api.pdf_lines import BARRED, CROSSED, DRAWING, FRAMED, HIDDEN, Word, one_line
+from hearthnet.gateway.api.pdf_lines import (
+    BARRED,
+    CROSSED,
+    DRAWING,
+    FRAMED,
+    HIDDEN,
+    UNDERLINED,
+    Word,
+    one_line,
+)
 
 T = TypeVar("T")
 
@@ -24,7 +34,7 @@ _UNDER, _AXIS = 0.4, 0.1
 _BULLET, _FRAME = 0.55, 3
 # In pixels: how far apart two areas are that only a rule divides, and the height of a band of the page.
 _ADJACENT, _BAND = 4 * THIN, 32
-_WORDY = re.compile(r"^[^[]*?[A-Za-z]{4}")
+_WORDY = re.compile(r"^[^[]*?([A-Za-z]{4}|[A-Z][a-z])")
 
 
 class _Bands(Generic[T]):
@@ -130,7 +140,11 @@ class Marks:
             return False
         for each in spanned:
             each.text = ""
-        self._add(Word(text, whole, bar.left, bar.right, base, size, loose=loose, order=spanned[0].order))
+        for each in near:  # The bar may lie close under the line above.
+            if 0 < bar.bottom - each.base < _REACH * each.size and bar.shares(each.ink)[0] > 0:
+                each.look -= {UNDERLINED}
+        order, look = spanned[0].order, under[-1].look
+        self._add(Word(text, whole, bar.left, bar.right, base, size, loose=loose, order=order, look=look))
         return True
 
     def _areas(self, page: Box) -> Iterator[Box]:
@@ -142,7 +156,8 @@ class Marks:
             bands.add(box, box)
         inward = sorted(areas, key=lambda box: -box.width * box.height)
         for word, colour in {word: areas[box] for box in inward for word in held[box]}.items():
-            word.look |= {f"Ground #{colour[::-1].hex()}"}
+            if word.look:
+                word.look |= {f"Ground #{colour[::-1].hex()}"}
         for box, colour in areas.items():
             near = bands.near(box.grown(0, _ADJACENT))
             row = [each for each in near if abs(each.top - box.top) + abs(each.bottom - box.bottom) <= THIN]
@@ -182,7 +197,7 @@ class Marks:
         word = max(line, key=lambda each: box.shares(each.ink)[0], default=None)
         base, size = (word.base, word.size) if word else (y + self._size / 3, self._size)
         if word and box.height <= THIN and box.width > THIN and base - y < _AXIS * size + 1:
-            return Word("_", box, box.left, box.right, base, size)
+            return Word("_", box, box.left, box.right, base, size, look=word.look)
         hollow = self._ink.is_outline(box) if box.width < _FRAME * size and not has_words else None
         if hollow is not None and word and word.left > box.left and box.width < _BULLET * size:
             text = "◦" if hollow else "•"

@@ -17,10 +17,10 @@ from operator import attrgetter, itemgetter, sub
 import pypdfium2
 from pypdfium2 import raw
 
-from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts, cluster
+from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts, cluster, stresses
 from hearthnet.gateway.api.pdf_ink import CONTRAST, Box, Ink, around
 from hearthnet.gateway.api.pdf_letters import FOUND, TYPED, Letter, correct, follows, kind
-from hearthnet.gateway.api.pdf_lines import CROSSED, HIDDEN, Word
+from hearthnet.gateway.api.pdf_lines import BLACK, CROSSED, HIDDEN, ITALIC, UNDERLINED, Word
 
 # Pixels to a point, and the most pixels of a page.
 _SCALE, _PIXELS = 2, 8_000_000
@@ -32,6 +32,8 @@ _DEEPEST = 100
 _TURN_STRIDE = 5
 # These are in font sizes. A small letter's middle, over the baseline. An underline and a bar lie outside it.
 _BAND = 0.2, 0.38
+# A program that lacks an italic font slants its letters by more than this.
+_SLANT = 0.1
 _BLANKS = frozenset((9, 10, 13, 32, 160))
 
 
@@ -148,10 +150,14 @@ class Sight:
         (a, b, c, d, _, _), size = self._matrix, raw.FPDFText_GetFontSize(page, at)
         x, y = size * (a * turn.a + c * turn.b), size * (b * turn.a + d * turn.b)
         cos, sin = (x / length, y / length) if (length := math.hypot(x, y)) else (1.0, 0.0)
-        size = abs(size) * math.hypot(turn.c, turn.d) * self._scale
+        area = abs(turn.a * turn.d - turn.b * turn.c)  # A slant makes no letter larger.
+        size = abs(size) * area / (math.hypot(turn.a, turn.b) or 1) * self._scale
         angle = round(math.degrees(math.atan2(sin, cos))) % 360
         raw.FPDFText_GetFillColor(page, at, *(colour := [c_uint() for _ in range(4)]))
-        look = frozenset([f"Colour #{bytes(each.value for each in colour[:3]).hex()}"])
+        rgb = bytes(each.value for each in colour[:3])
+        slanted = abs(turn.a * turn.c + turn.b * turn.d) > _SLANT * area
+        shown = f"Colour #{rgb.hex()}" if max(rgb) > CONTRAST else BLACK
+        look = frozenset([shown, *stresses(part), *[ITALIC] * slanted])
         return _Text([part], max(size, 1), cos, sin, angle, self._fonts.speller(part), look)
 
     def _accounted(self, found: dict[int, _Text], groups: _Groups) -> Iterator[_Text]:
@@ -224,13 +230,13 @@ class Sight:
                 int(word.base + _BAND[1] * word.size),
             )
             inked = not self.ink.blank and (word.alone or self.ink.is_near(place))
-            if run[0].hidden or not (inked or run[0].look != run[-1].look):
+            if run[0].hidden or not (inked or any(each.look != word.look for each in run)):
                 yield word
                 continue
             top, bottom = int(word.base - 0.65 * word.size), int(word.base - _BAND[0] * word.size) + 2
             near = inked and (word.alone or self.ink.is_near(place._replace(top=top, bottom=bottom)))
             bars = (
-                [bar for bar in self.ink.bars if place.top < bar.bottom and bar.top < place.bottom]
+                [bar for bar in self.ink.lines if place.top < bar.bottom and bar.top < place.bottom]
                 if inked and not word.alone
                 else []
             )
@@ -241,7 +247,7 @@ class Sight:
             for part in (list(part) for _, part in groupby(run, lambda each: each.turn or kind(each.text))):
                 hit = near and any(map(self._is_crossed, part))
                 under = any(bar.holds(each.ink) for bar in lines for each in part)
-                look = part[0].look.union(["Underlined"] * under)
+                look = part[0].look.union([UNDERLINED] * under)
                 for each in part:
                     each.look = look
                     kinds.append((hit, not hit and any(bar.holds(each.ink) for bar in roofs), look))
@@ -268,13 +274,14 @@ class Sight:
             return Word(text, ink, ink.left, ink.right, base, first.size, mark, alone=bool(first.turn))
         left, right = min([each.along for each in letters]), max([each.end for each in letters])
         left, right = max(left, 0), min(right, self._width)
+        look = frozenset() if first.hidden else first.look
         tall = ink.height > 1.4 * first.size or ink.top + ink.bottom > 2 * first.base + first.size / 2
         if text in ("√", "∑", "∏", "∫") or (tall and len(text) < 3 and not text.isalnum()):
             # A formula's tall signs hang from their baselines.
             base = (ink.top + ink.bottom) / 2 + first.size / 4
-            return Word(text, ink, left, right, base, first.size, mark, loose=True)
+            return Word(text, ink, left, right, base, first.size, mark, loose=True, look=look)
         spaced, parted = first.gap == TYPED, bool(first.gap)
-        return Word(text, ink, left, right, first.base, first.size, mark, spaced, parted, look=first.look)
+        return Word(text, ink, left, right, first.base, first.size, mark, spaced, parted, look=look)
 
     def _within(self, box: Box) -> Box:
         left, top, right, bottom = box

@@ -139,9 +139,7 @@ def _text(sight: Sight, notes: Notes, number: int) -> str:
         "[Right-to-left words may be out of order]": backwards,
         "[Turned words may be out of order]": sight.turned,
     }
-    text = page_text(
-        notes.entries(sight, Marks(sight.words, sight.ink, sight.whole).words()), sight.ink.divides
-    )
+    text = page_text(notes.entries(sight, Marks(sight.words, sight.ink, sight.whole).words()), sight.ink)
     return "\n".join((text, *notes.comments(sight), *(mark for mark in marks if marks[mark])))
 
 

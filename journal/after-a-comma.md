@@ -20,7 +20,7 @@ Each fix of one made another worse, since a denied model writes just what a long
 | Let it write the key and its value, and drop both at the gateway | Not built. JSON is streamed, so the gateway would have to follow the schema's unions as it goes. And [small models add keys until their limit](keys-in-any-order.md) |
 | **Let it write the key, and force a comma after the colon** | Chosen. `"country":,` has one reading, so the gateway drops it without knowing the schema. A listed key or the end must follow, so it happens at most once between two keys |
 
-Two parts of that came later:
+Two parts of that came later, and [a third](#a-key-that-may-mean-an-optional-one) after a tester had tried it:
 
 - Only a closed object with a number or a free string allows such a key. Elsewhere no word can pass for more of a value, so the key is denied as before.
 - A repeated key is not dropped, and fails the answer. SmolLM2 wrote `"text": "Sizes 5", "text":` to go on with its text. Of eight answers that repeated a key, six were wrong without it.
@@ -67,7 +67,39 @@ With SmolLM3's vocabulary, the median of three runs on a busy core, of the rule'
 
 Compiling 400 tools takes 0.30 s on both sides, and mending a token 6.4 µs, where it took 5.7. A dropped key takes about three tokens, which logprobs show. A stream holds a key back until its colon, and up to 100 characters of a list's string.
 
+## A key that may mean an optional one
+
+Dropping every forbidden key [was wrong](bugs/misnamed_optional_key_is_silently_dropped.md): `"dryRun":,` has one reading only if the schema has no `dry_run`. A required key is forced afterwards, but an optional one is not.
+We built three remedies, and asked the set `optional` and some prompts that spell out JSON with a misnamed key. Each cell is right / misfit / **wrong** on SmolLM2-360M, as JSON and as a required call. In "a further key", an optional value that the prompt lacks counts as wrong.
+
+| While an optional key is unwritten | Plain | Misnamed in prose | Misnamed in JSON to copy | A further key |
+|---|---|---|---|---|
+| Drop any name, as `152938f2` did | 22 / 0 / **10** | 19 / 0 / **1** | 21 / 1 / **2** | 0 / 1 / **11** |
+| Drop it, and force a listed key next | 24 / 0 / **8** | 19 / 0 / **1** | Not asked | 0 / 1 / **11** |
+| Lead the name to a listed key, much as 0.7.0 did | 23 / 2 / **7** | 19 / 0 / **1** | 24 / 0 / 0 | 0 / 0 / **12** |
+| **Let the model write the name, and fail the answer** | 23 / 0 / **9** | 19 / 0 / **1** | 3 / 21 / 0 | 0 / 9 / **3** |
+
+Leading, which is `experiments/leading-a-name-to-a-listed-key.patch`, is plainly best for a model that misnames a key. But the mask can't tell that model from one that wants a further key, which it leads just as well: `"region"` became `"price": 35000`, and `"country"` became `"utc": true`.
+It also cuts `Sizes 5", "six" and 7` again. Forcing a key makes up the same values. So we chose the failure, which a client is told of and which gets a second try.
+We didn't build a rule for near names, such as the same first three letters, since `country` is that near to `count`.
+
+The mask forces a question mark after such a key's colon, and ends the answer. At first it denied the colon, and 360M then lengthened the key to its limit.
+The same goes within a union of objects, or below an object with optional keys, since the key may be meant for another object.
+
+With fresh seeds, `152938f2` and then now:
+
+| | Ordinary | A misnamed key | A further key |
+|---|---|---|---|
+| SmolLM2-135M | 7 / 6 / **19**, 7 / 9 / **16** | 40 / 3 / **25**, 38 / 10 / **20** | 0 / 3 / **9**, 0 / 6 / **6** |
+| SmolLM2-360M | 41 / 11 / **16**, 42 / 10 / **16** | 40 / 0 / **2**, 33 / 8 / **1** | 11 / 0 / **7**, 11 / 4 / **3** |
+| Granite 3.3 2B | 13 / 1 / **2**, both | 10 / 0 / 0, both | 0 / 0 / **6**, 0 / 1 / **5** |
+
+So ordinary requests succeed as often, and the cost falls on small models that misname a key. Granite named each key rightly, and made up optional values under every rule.
+Compiling 400 tools with optional keys and lists takes 0.38 s, where it took 0.32. A token's mask takes as long as before.
+
 ## What is left
+
+An object's first key is still led to a listed one, as is any key of an object with no number or free string. A list's first item is led to its type.
 
 A quote that goes on just as JSON would is still taken for the text's end: before a new line, a closing bracket, or a comma, a string and a colon. To fail those, the mask would have to give up required keys, or let the forbidden key's value be written.
 

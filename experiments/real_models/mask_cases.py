@@ -273,6 +273,36 @@ COMMAS = [
     case("comma", "run_python", 'Run this code: line.split(",")[2]', {"code": "[2]"}, code=TEXT),
     case("comma", "add_to_list", 'Two things to buy. First: nails 2", galvanised. Second: glue.', {"items": ["galvanised", "glue"]}, items=many(TEXT)),
 ]  # fmt: skip
+
+
+def only(**wanted):
+    """These values, and no key besides."""
+    return lambda value: value == wanted
+
+
+# For the same page. Closed objects with optional keys, which a prompt uses, misnames, or leaves out while it says more.
+OPTIONAL = [
+    case("plain", "copy_file", "Copy a.txt to b.txt, and overwrite it.", {"source": "a.txt", "target": "b.txt", "overwrite": True}, source=TEXT, target=TEXT, overwrite=TRUTH, optional=["overwrite"]),
+    case("plain", "find_hotel", "Find a hotel in Graz for 3 nights.", only(city="Graz", nights=3), city=TEXT, nights=WHOLE, max_price=NUMBER, optional=["nights", "max_price"]),
+    case("plain", "play_song", "Play Jolene by Dolly Parton.", {"title": "Jolene", "artist": "Dolly"}, title=TEXT, artist=TEXT, shuffle=TRUTH, optional=["artist", "shuffle"]),
+    case("plain", "show_log", "Show the last 50 lines of the nginx log.", {"service": "nginx", "lines": 50}, service=TEXT, lines=WHOLE, follow=TRUTH, optional=["lines", "follow"]),
+    case("plain", "invite", "Invite Uma, Piet and Zoe to the picnic.", {"event": "picnic", "guests": ["Uma", "Piet", "Zoe"]}, event=TEXT, guests=many(TEXT), note=TEXT, optional=["note"]),
+    case("plain", "save_plant", "The fern is 40 cm tall and likes shade.", {"name": "fern", "height_cm": 40}, name=TEXT, height_cm=NUMBER, light=one_of("sun", "shade"), optional=["light"]),
+    case("plain", "order_food", "Order 2 pizzas and 4 colas.", {"lines": [{"count": 2}, {"count": 4}]}, lines=many(record(item=TEXT, count=WHOLE) | {"additionalProperties": False}), note=TEXT, optional=["note"]),
+    case("plain", "save_rolls", "I rolled 3, 6, 1 and 4.", {"rolls": [3, 6, 1, 4]}, rolls=many(WHOLE)),
+    case("misnamed", "delete_file", "Delete old.log, with dryRun: true.", {"file": "old.log", "dry_run": True}, file=TEXT, dry_run=TRUTH, optional=["dry_run"]),
+    case("misnamed", "fetch_page", "Fetch url: example.org, timeout: 15", {"url": "example.org", "timeout_seconds": 15}, url=TEXT, timeout_seconds=WHOLE, retries=WHOLE, optional=["timeout_seconds", "retries"]),
+    case("misnamed", "add_contact", "Name: Lena Roth. Telephone: 555-0142.", {"name": "Lena", "phone": "0142"}, name=TEXT, phone=TEXT, email=TEXT, optional=["phone", "email"]),
+    case("misnamed", "buy", "Buy product: candles, quantity: 12.", {"product": "candle", "qty": 12}, product=TEXT, qty=WHOLE, optional=["qty"]),
+    case("misnamed", "paint", "Paint object: door, color: green.", {"object": "door", "colour": "green"}, object=TEXT, colour=TEXT, optional=["colour"]),
+    case("further", "get_time", "City: Quito. Country: Ecuador. What time is it?", only(city="Quito"), city=TEXT, utc=TRUTH, optional=["utc"]),
+    case("further", "stop_job", "Stop job: backup, owner: Ravi, reason: too slow.", only(job="backup"), job=TEXT, force=TRUTH, optional=["force"]),
+    case("further", "save_wine", "Wine: Barolo. Year: 2018. Region: Piedmont.", only(wine="Barolo", year=2018), wine=TEXT, year=WHOLE, price=NUMBER, optional=["price"]),
+    case("mixed", "save_labels", 'Save these labels: ["north", 7, "south", 12]', {"labels": ["north", "7", "south", "12"]}, labels=many(TEXT)),
+    case("mixed", "save_cells", 'Save these cells: ["yes", true, null, "no"]', {"cells": lambda cells: len(cells) == 4}, cells=many(TEXT)),
+    case("offset", "save_time", "Save this time: 2024-05-01T10:00:00+0200", {"at": "10:00:00+02:00"}, at=formed("date-time")),
+    case("offset", "save_time", "The log says 2025-11-03T08:15:42-0530. Copy it.", {"at": "08:15:42-05:30"}, at=formed("date-time")),
+]  # fmt: skip
 CLOSED = {"additionalProperties": False}
 
 
@@ -286,6 +316,7 @@ def half_closed(cases):
 WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST, "meant": MEANT}
 SETS = {name: half_closed(cases) for name, cases in WRITTEN.items()}
 SETS["commas"] = [each._replace(schema=each.schema | CLOSED) for each in COMMAS]
+SETS["optional"] = [each._replace(schema=each.schema | CLOSED) for each in OPTIONAL]
 
 
 if __name__ == "__main__":

@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [An offset without a colon runs into zeros](offset_without_a_colon_runs_into_zeros.md)
 - [A flood of the largest requests still slows other programs](a-flood-of-large-requests-still-slows-others.md)
 - [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
 - [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)
@@ -124,6 +123,9 @@ for another bug.
 
 - [A dropped share makes its host late](a-dropped-share-makes-its-host-late.md)
 - [Conversations that began alike uploaded their histories at every turn](branches-upload-their-histories.md)
+- [A misnamed optional key was dropped in silence](misnamed_optional_key_is_silently_dropped.md)
+- [A bare number in a list of strings ran on](bare_number_in_a_list_of_strings_runs_on.md)
+- [An offset without a colon runs into zeros](offset_without_a_colon_runs_into_zeros.md)
 - [A denied key leads a call astray](a-denied-key-leads-a-call-astray.md)
 - [A missing folder or a huge number ended in a traceback](odd-arguments-end-in-tracebacks.md)
 - [A deep schema with few commas stopped the gateway for over a second](deep_schema_makes_other_queries_late.md)

@@ -1,6 +1,6 @@
 # An offset without a colon runs into zeros
 
-Status: open
+Status: fixed
 
 A tester, a model, found it with the script `offset_without_a_colon_runs_into_zeros`, in 6 of 6 tries on SmolLM2-135M. 0.7.0's mask is the same.
 
@@ -8,6 +8,7 @@ A tester, a model, found it with the script `offset_without_a_colon_runs_into_ze
 
 **Cause.** After an offset's digits the mask allows only more digits or a colon, and denies the closing quote.
 
-**A fix to try.** Let the string close after four digits, so that the gateway's check fails it at once, or mend it, since it has only one reading. We had no time to try that on real models.
+**Fix.** The string may close after an offset of three digits or more, and the gateway's check then fails it. `+02` is still led to its minutes. We don't mend it, since the gateway mends without the schema, and in a free string `+0200` must stay.
+On SmolLM2-135M and 360M, 6 of 12 such answers ran to their limit before, and none does now. One is right on both sides, and the rest are `invalid_answer`.
 
-**Test.** `test_an_offset_without_a_colon_can_end` is expected to fail.
+**Test.** `test_an_offset_without_a_colon_can_end`.

@@ -134,9 +134,9 @@ def test_a_comma_after_the_last_key_that_there_is_leads_to_the_end_and_to_no_key
     text = written(reversed(keys.items()))
     assert smol.allows(request, text) and smol.allows(request, text[:-1] + ", }")
     assert smol.allows(request, named := text[:-1] + ', "other":,}') and mended(named) == text
-    for key in "0", "other":
+    for member in '"0": ', '"0":1', '"other": ', '"other":1', '"other":"x"':
         with pytest.raises(GrammarError):
-            smol.after(request, smol.vocabulary.encode(f'{text[:-1]}, "{key}": '))
+            smol.after(request, smol.vocabulary.encode(f"{text[:-1]}, {member}"))
 
 
 @pytest.mark.parametrize("schema", [{}, PERSON])

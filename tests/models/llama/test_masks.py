@@ -11,7 +11,7 @@ from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.engine import Finish
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.llama.prompts import Thought
-from hearthnet.models.llama.sampler import masked
+from hearthnet.models.llama.sampler import is_allowed, masked
 from hearthnet.models.llama.shapes import shape_of
 from hearthnet.models.mending import mended
 from hearthnet.models.request import RequestError, Tool
@@ -71,11 +71,73 @@ def test_a_model_that_wants_a_key_after_a_free_value_may_name_it(smol, schema, v
     assert smol.completes(*as_call(closed, text + ",}"))
 
 
+def closed_object(*required, **listed):
+    return {"type": "object", "properties": listed, "required": required, "additionalProperties": False}
+
+
 def test_a_key_that_is_dropped_stands_in_for_none_and_leads_to_no_other(smol):  # noqa: F811
-    closed = {"properties": {"a": TEXT, "b": TEXT}, "required": ["a", "b"], "additionalProperties": False}
+    closed = closed_object("a", "b", a=TEXT, b=TEXT)
     assert smol.completes(*as_call(closed, '{"a": "x", "c":, "b": "y"}'))
     for rest in '"c":,}', '"b":,}', '"c":, "d":, "b": "y"}', '"c": "z", "b": "y"}':
         assert not smol.allows(*as_call(closed, '{"a": "x", ' + rest))
+
+
+def can_only_end(follower, request, text):
+    """Whether the model may write this, a character at a time, until it has failed the answer."""
+    vocabulary, grammar = follower.vocabulary, follower.after(request, [])
+    for id in (id for character in text for id in vocabulary.encode(character)):
+        if not is_allowed(follower.logits, grammar.mask(), id):
+            break
+        grammar.advance(id)
+    return {*np.flatnonzero(masked(follower.logits, grammar.mask()) == 0)} == {*vocabulary.end_tokens}
+
+
+DRY_RUN = {"type": "boolean"}
+SHORT, LONG = closed_object("file", file=TEXT), closed_object("file", file=TEXT, dry_run=DRY_RUN)
+
+
+@pytest.mark.parametrize("asked", [as_answer, as_call])
+@pytest.mark.parametrize(
+    ("schema", "place"),
+    [
+        (LONG, "@"),
+        (closed_object(file=TEXT, **{f"k{number}": TEXT for number in range(70)}, dry_run=DRY_RUN), "@"),
+        ({"anyOf": [SHORT, LONG]}, "@"),
+        ({"anyOf": [closed_object("of", of={"items": each}) for each in (SHORT, LONG)]}, '{"of": [@]}'),
+        (closed_object("of", of=SHORT, dry_run=DRY_RUN), '{"of": @}'),
+    ],
+)
+@pytest.mark.parametrize("key", ["dryRun", "-n", "dry_run"])
+def test_a_key_that_may_mean_an_optional_one_is_never_dropped(smol, asked, schema, place, key):  # noqa: F811
+    assert not smol.allows(*asked(schema, place.replace("@", f'{{"file": "a", "{key}":,}}')))
+    request, text = asked(schema, place.replace("@", f'{{"file": "a", "{key}":?@'))
+    assert can_only_end(smol, request, text := text.partition("@")[0])
+    assert misfit(request, mended(text), Finish.STOP)
+
+
+def test_a_further_key_is_dropped_once_each_optional_one_has_its_value(smol):  # noqa: F811
+    text = '{"file": "a", "dry_run": true, "owner":'
+    assert smol.completes(*as_call(LONG, text + ",}")) and not can_only_end(
+        smol, *as_answer(LONG, text + "?")
+    )
+    assert not smol.allows(*as_call(LONG, '{"file": "a", "owner":, "dry_run": true}'))
+
+
+@pytest.mark.parametrize(
+    ("items", "first", "others"),
+    [
+        (TEXT, '"Ann"', ["4", "-", "true", "tru]", "false", "null", "nul]", "{", "[", "None"]),
+        (TEXT | {"nullable": True}, "null", ["4", "true", "None", "nul]", "nut"]),
+        ({"type": "number"}, "4", ['"', "null", "NaN"]),
+        ({"enum": ["Ann"]}, '"Ann"', ["4", "null"]),
+        ({}, "4", ["tru]", "nul,", "None"]),
+    ],
+)
+def test_an_item_of_another_type_fails_at_once(smol, items, first, others):  # noqa: F811
+    """A model that was denied it might end the list there, and one denied its end would never stop."""
+    request, text = as_answer({"type": "array", "items": items}, f"[{first}, ")
+    assert smol.allows(request, text + "]") and smol.allows(request, f"{text}{first}]")
+    assert [other for other in others if not can_only_end(smol, request, text + other)] == []
 
 
 def test_a_key_that_is_repeated_after_a_free_value_is_not_dropped(smol):  # noqa: F811

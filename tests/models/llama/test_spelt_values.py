@@ -112,11 +112,12 @@ def test_a_time_with_words_is_not_forced_into_its_layout(smol, kind, day, writte
     assert set(np.flatnonzero(masked(smol.logits, grammar.mask()) == 0)) == set(smol.vocabulary.end_tokens)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An offset must have a colon")
 def test_an_offset_without_a_colon_can_end(smol):  # noqa: F811
     request = ask(schema=json.dumps({"type": "string", "format": "date-time"}))
     grammar = smol.after(request, smol.vocabulary.encode('"2024-05-01T10:00:00+0200'))
     assert masked(smol.logits, grammar.mask())[smol.vocabulary.encode('"')[0]] == 0
+    assert not smol.completes(request, '"2024-05-01T10:00:00+0200"')
+    assert not smol.allows(request, '"2024-05-01T10:00:00+02"'), "that one is led to its minutes"
 
 
 def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, llama):

@@ -9,6 +9,7 @@ shows whether that is part of the value, so the same goes up to the next colon. 
 
 import json
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from hearthnet.models.llama.shapes import Members, Shape
 
@@ -28,8 +29,17 @@ _OF_KIND = {
     "object": "object",
     "array": "array",
 }
-# By a value's place, the kinds that can go on past a comma there. In an array, 1,250 is two numbers.
-_LONGER = {"member": ("number", "string"), "item": ("string",), "answer": ("number", "string")}
+# The kinds of value that can go on past a comma.
+_LONGER = ("number", "string")
+# By kind, how its values begin.
+_FIRST = {
+    "null": "null",
+    "boolean": "true|false",
+    "number": "[0-9-]",
+    "string": '"',
+    "object": r"\{",
+    "array": r"\[",
+}
 _COMMON = (
     r"TEXT: /(.|\n)*/",
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
@@ -46,15 +56,17 @@ _COMMON = (
     r"LITERAL: /t(ru?)?|f(a(ls?)?)?|n(ul?)?/ | /true|false|null/ TEXT",
     r'NO_ITEM: /[^ \t\r\n"\[\]{0-9\/-]|\/[^\/*]/ TEXT & ~LITERAL',
     f'no_item[capture="{ASTRAY}", lazy]: NO_ITEM',
+    # An item of the wrong type. A model that was denied it could end the list instead.
+    *(f'no_{kind}[capture="{ASTRAY}", lazy]: /{first}/' for kind, first in _FIRST.items()),
     "longer_member: comma (no_key | STRING GAP? no_colon) TEXT",
-    "longer_item: comma (no_item | NUMBER onward) TEXT",
     "longer_answer: / *,/ GAP? no_colon TEXT",
     'close: (GAP | comma)? "}"',
     # A model that is denied a further key writes some word, which would pass for more of the value.
     # So it may name one. That gets a comma for a value, and the gateway drops it.
     'stray: comma STRING GAP? ":" ","',
     "loose_comma: comma | stray GAP?",
-    'loose_close: close | stray "}"',
+    # Where it may be another name for an optional key, it gets a question mark, and the answer fails.
+    f'doubt[capture="{ASTRAY}"]: comma STRING GAP? ":" "?"',
     # A layout has no place for a time's words, such as PM.
     r"WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])/",
     rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
@@ -64,8 +76,7 @@ _COMMON = (
     f"any: {' | '.join(_OF_KIND.values())}",
     "member: STRING colon (any | (NUMBER | STRING) longer_member)",
     'object: "{" GAP? (member (comma member)* close | "}")',
-    "item: any | STRING longer_item",
-    'array: "[" GAP? (item (comma item)* (GAP | comma)?)? "]"',
+    'array: "[" GAP? (any (comma any)* (GAP | comma (no_item TEXT)?)?)? "]"',
 )
 
 
@@ -77,20 +88,24 @@ class JsonRules:
         """By a terminal's definition, or by a rule's shape, or its types if it has nothing more."""
         self._strings: dict[str, str] = {}
         self._terminals: list[str] = []
-        self._shapes: list[tuple[str, Shape, Sequence[str]]] = []
+        self._shapes: list[tuple[str, Shape, Sequence[str], bool]] = []
 
     def lines(self) -> list[str]:
         # Writing a rule may add to `_shapes` and `_terminals`.
         rules = [line for each in self._shapes for line in self._rules(*each)]
         return [*_COMMON, *self._terminals, *rules]
 
-    def value(self, shape: Shape, place: str = "member") -> str:
-        """`place` is one of `_LONGER`."""
+    def value(self, shape: Shape, place: str = "member", in_doubt: bool = False) -> str:
+        """`place` ends the name of a rule `longer_`. An item has none, since there 1,250 is two numbers.
+
+        `in_doubt` is whether a key that its objects don't list may be meant for another object.
+        """
+        in_doubt = len(shape.objects) > 1 or (in_doubt and bool(shape.objects or shape.items))
         is_plain = not (shape.strings or shape.layouts or shape.objects or shape.items)
-        longer = tuple(f"{kind.upper()} longer_{place}" for kind in _LONGER[place] if kind in shape.kinds)
-        if (key := (shape.kinds if is_plain else shape, longer)) not in self._names:
+        longer = tuple(f"{kind.upper()} longer_{place}" for kind in _LONGER if place and kind in shape.kinds)
+        if (key := (shape.kinds if is_plain else shape, longer, in_doubt)) not in self._names:
             self._names[key] = f"value{len(self._names)}"
-            self._shapes.append((self._names[key], shape, longer))
+            self._shapes.append((self._names[key], shape, longer, in_doubt))
         return self._names[key]
 
     def string(self, text: str) -> str:
@@ -113,18 +128,19 @@ class JsonRules:
     def _any_of(self, strings: Sequence[str]) -> str:
         return self._terminal(" | ".join(map(self.string, strings)))
 
-    def _rules(self, name: str, shape: Shape, longer: Sequence[str]) -> Iterator[str]:
+    def _rules(self, name: str, shape: Shape, longer: Sequence[str], in_doubt: bool) -> Iterator[str]:
         options = [*(rule for kind, rule in _OF_KIND.items() if kind in shape.kinds), *longer]
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
         options += [f"worded_{each.replace('-', '_')} TEXT" for each in shape.layouts if "time" in each]
         if shape.items:
-            item = self.value(shape.items, "item")
-            options.append(f'"[" GAP? ({item} (comma {item})* (GAP | comma)?)? "]"')
+            item = self.value(shape.items, "", in_doubt)
+            unfit = " | ".join(f"no_{kind}" for kind in ("item", *_FIRST) if not _has(shape.items, kind))
+            options.append(f'"[" GAP? ({item} (comma {item})* (GAP | comma (({unfit}) TEXT)?)?)? "]"')
         for place, members in enumerate(shape.objects):
             options.append(f"{name}_{place}")
-            yield from self._object(options[-1], members)
+            yield from self._object(options[-1], members, in_doubt)
         yield f"{name}: {' | '.join(options)}"
 
     def _one_of(self, characters: str) -> str:
@@ -134,30 +150,36 @@ class JsonRules:
         one_of = self._one_of
         digit, dash, colon = one_of("0123456789"), one_of("-"), one_of(":")
         date = f"{digit}+ {dash} {digit}+ {dash} {digit}+"
-        zone = f"({one_of('Zz')} | {one_of('+-')} {digit}+ {colon} {digit}+)"
+        # An offset such as +0200 fits no format, but a model that may not end it goes on with zeros.
+        zone = f"({one_of('Zz')} | {one_of('+-')} ({digit}+ {colon} {digit}+ | {digit}{{3,}}))"
         # A model that has no zone in mind may put it off with a fraction, which must have a way to end.
         ending = f"({zone} | {one_of('.')} ({digit}+ {zone} | {digit}{{9,}}))"
         time = f"{digit}+ {colon} {digit}+ {colon} {digit}+ {ending}"
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
-    def _object(self, name: str, members: Members) -> Iterator[str]:
-        pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]
+    def _object(self, name: str, members: Members, in_doubt: bool) -> Iterator[str]:
+        has_optional = members.required < len(members.listed)
+        value = partial(self.value, in_doubt=in_doubt or has_optional)
+        pairs = [f"{self.string(key)} colon {value(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
             unlisted = f"STRING & ~{self._any_of(list(members.listed))}" if pairs else "STRING"
-            free.append(f"{self._terminal(unlisted)} colon {self.value(members.others)}")
-        goes_on = any(each.kinds.intersection(_LONGER["member"]) for each in members.listed.values())
-        comma, close = (
-            ("loose_comma", "loose_close") if goes_on and not members.others else ("comma", "close")
-        )
+            free.append(f"{self._terminal(unlisted)} colon {value(members.others)}")
         # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
-        run = f"{name}free ({comma} {name}free)*"
+        run = f"{name}free (comma {name}free)*"
         if free:
             yield f"{name}free: {' | '.join(free)}"
         if not marked:
             yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
-        end, room = f"{close} {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
+        end, room = f"close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
+        goes_on = any(each.kinds.intersection(_LONGER) for each in members.listed.values())
+        comma, loose = "comma", goes_on and not members.others
+        if loose and (in_doubt or free):
+            end += " | doubt"
+        elif loose:
+            end += f' | stray "}}" {_once_written(len(marked))}' + f" | doubt {room}" * has_optional
+            comma = "comma" if has_optional else "loose_comma"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )
@@ -165,9 +187,15 @@ class JsonRules:
         yield f"{name}more::_: {comma} {name}next::_ {'' if free else room} | {end}"
         if free:
             yield f"{name}next::_: {name}marked::_ | {run} {name}rest::_"
-            yield f"{name}rest::_: {comma} {name}marked::_ {room} | {end}"
+            yield f"{name}rest::_: comma {name}marked::_ {room} | {end}"
         else:
             yield f"{name}next::_: {name}marked::_"
+
+
+def _has(shape: Shape, kind: str) -> bool:
+    """Whether any of its values are of this kind."""
+    some = {"string": shape.strings or shape.layouts, "object": shape.objects, "array": shape.items}
+    return kind in shape.kinds or bool(some.get(kind))
 
 
 def _each_once(name: str, members: Sequence[str]) -> list[str]:

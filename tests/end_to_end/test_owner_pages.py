@@ -68,3 +68,20 @@ def test_a_host_that_is_killed_keeps_the_answers_that_it_has_shown(net):
     host = net.restart(host)
     wait_for(lambda: host.status()["ready"], 60, "the host to serve")
     assert host.status()["totals"]["answers"] >= shown > 0
+
+
+def test_only_a_relay_that_was_never_a_member_is_sent_for_an_invitation(tmp_path):
+    def invitations(relay):
+        return [each for each in relay.status()["problems"] if "invit" in str(each)]
+
+    def listed():
+        return net.relays[0].metrics()["hearthnet_roster_nodes"]
+
+    with Devnet(tmp_path, "--hosts", 5, "--relays", 5, "--set", "block_seconds=0.5") as net:
+        before, member, stranger = listed(), net.add("relay"), net.add("relay", invited=False)
+        wait_for(lambda: member.ready() and invitations(stranger), 90, "the newcomers")
+        net.leave(member)
+        wait_for(lambda: listed() == before, 60, "its departure")
+        member, told = net.restart(member), []
+        wait_for(lambda: told.extend(invitations(member)) or member.ready(), 90, "its return")
+        assert not told

@@ -184,6 +184,20 @@ def test_a_relay_that_gets_blocks_and_is_not_listed_names_its_invitation(folders
     assert "quota" in problem.text and problem.command.endswith(relay.key.id.hex())
 
 
+@pytest.mark.parametrize("invitation", [b"", b"one that it has used"])
+@pytest.mark.parametrize("leased", [False, True])
+def test_a_member_s_relay_that_returns_late_is_not_sent_for_an_invitation(
+    folders, ledger, leased, invitation
+):
+    relay, ledger.leased, ledger.spare_seats = folders["relay"], lambda: leased, lambda: 1
+    relay.key, relay.invitation = folders["gateway"].key, invitation
+    node = linked(relay, ledger, ready=False)
+    node.waiting = lambda: "Asking to be listed."
+    assert "network invite" in render(node, "").text
+    node.known_member = lambda: True
+    assert "invit" not in render(node, "").text
+
+
 def test_a_host_that_a_restricted_network_does_not_list_is_not_told_to_wait_for_a_place(folders, ledger):
     host, own = folders["host"], [Problem(Cause.WAITING, "It can wait for a place.")]
     host.key = folders["gateway"].key

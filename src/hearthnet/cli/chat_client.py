@@ -92,7 +92,7 @@ class Chat:
             except ChatError as error:
                 note(f"FAILED: {error}")
             except KeyboardInterrupt:
-                note("Stopped. This answer is left out of the conversation.")
+                note("Stopped. This answer is left out of the conversation, with your question.")
         try:
             self._forget_disproved()
         except ChatError as error:
@@ -166,9 +166,9 @@ class Chat:
                     note(f"The gateway no longer knows how the audit of {name} ended, so it is unchecked.")
                 turn.audit = "unknown"
             if turn.audit == "failed":
-                note(f"Jurors found {name} wrong, so it is forgotten.")
+                note(f"Jurors found {name} wrong, so it is forgotten, with that question.")
             elif turn.ban and turn.audit != "passed":
-                note(f"The host of {name} was {turn.ban}, so it is forgotten.")
+                note(f"The host of {name} was {turn.ban}, so it is forgotten, with that question.")
             else:
                 continue
             self._turns.remove(turn)

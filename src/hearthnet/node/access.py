@@ -22,6 +22,7 @@ from hearthnet.node.errors import SetupError
 # A scheme's default port, which browsers leave out of an Origin.
 _DEFAULT_PORT = re.compile(r"^(?:(http://.*):80|(https://.*):443)$")
 _ASK_PASSWORD = {"WWW-Authenticate": 'Basic realm="The password is api_key in config.toml", charset="UTF-8"'}
+_GIVE_PASSWORD = "Reload, and give the api_key in this node's config.toml as the password, with any name."
 
 PUBLIC = "public"
 """The name of the route that needs no key: files that are the same on every node."""
@@ -29,6 +30,8 @@ OWNERS_PAGE = "page"
 """The name of the route that a browser opens by itself, and so asks for the key as a password."""
 OWNERS_BUTTON = "button"
 """The name of the route to which that page's form is sent."""
+FROM_SCRIPT = "X-Requested-With"
+"""The header with which that page refreshes itself. A browser's dialog for a password would stall that."""
 
 PAGE_HEADERS = {
     "Content-Security-Policy": (
@@ -71,11 +74,10 @@ def protect(app: web.Application, address: str, api_key: str, origins: Sequence[
                 "Other web pages may not call this node. If you trust this one, add it to allowed_origins.",
             )
         if api_key and route != PUBLIC and not _has_key(request, api_key):
-            if route == OWNERS_PAGE:
-                text = (
-                    "Reload, and give the api_key in this node's config.toml as the password, with any name."
-                )
-                return web.Response(status=401, text=text, headers=_ASK_PASSWORD)
+            if route == OWNERS_PAGE and FROM_SCRIPT in headers:
+                return refuse(401, "invalid_api_key", _GIVE_PASSWORD)
+            if route == OWNERS_PAGE or (route == OWNERS_BUTTON and "text/html" in headers.get("Accept", "")):
+                return web.Response(status=401, text=_GIVE_PASSWORD, headers=_ASK_PASSWORD)
             return refuse(401, "invalid_api_key", "Send this node's api_key as 'Authorization: Bearer KEY'.")
         return await handler(request)
 

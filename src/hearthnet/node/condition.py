@@ -40,6 +40,7 @@ CUT_OFF_SECONDS = 5.0
 LOOK_AROUND = "To ask each relay, and see who is missing:"
 """The end of each remedy whose command is `status --network`."""
 _LAPSED = "its invitation has expired, been used or revoked, or lacks quota"
+_IF_NEW = "If it has never been a member, that fails"
 _INVITE_AGAIN = "If this lasts, have a member who has quota run this, and give the link after --join:"
 _END_FORK = (
     "If the ledger runs for others, start the node again with --join and a new link. If not, the "
@@ -115,12 +116,14 @@ def assess(
     spare_seats: int | None = None,
     verdict: Verdict | None = None,
     own: Iterable[Problem] = (),
+    member: bool = False,
 ) -> list[Problem]:
     """`verdict` gave this node its standing, and `own` is what only its running process can know.
 
+    So is whether it is a `member` while it is off the roster. One that is returns with no invitation.
     The work does not grow with the roster, so this may run at every block.
     """
-    found = list(own)
+    found, member = list(own), member or _founded(folder)
     leased, roster, role = ledger.leased(), ledger.roster, folder.config.role
     node = roster.nodes.get(folder.key.id)
     standing = node.standing if node else verdict and verdict.standing
@@ -135,20 +138,20 @@ def assess(
         if role != "gateway":
             found += _wrong_keys(folder, node if leased else None)
         if leased:
-            found += (*_place(folder, roster, verdict), *_gate(folder, ledger))
+            found += (*_place(folder, roster, verdict, member), *_gate(folder, ledger))
         if any(each.cause in _OFF_DUTY for each in found):
             found = [each for each in found if each.cause is not Cause.UNINVITED]  # It asks for no place.
             # Its absence may be why queries are refused.
             found += _service(folder, roster, None) if leased and contact.linked else ()
         else:
-            found += assess_network(folder, ledger, contact, spare_seats)
+            found += assess_network(folder, ledger, contact, spare_seats, member)
     if any(each.stops(role) and each.cause is not Cause.WAITING for each in found):
         found = [each for each in found if each.cause is not Cause.WAITING]
     return worst_first(found)
 
 
 def assess_network(
-    folder: Folder, ledger: Ledger, contact: Contact, spare_seats: int | None
+    folder: Folder, ledger: Ledger, contact: Contact, spare_seats: int | None, member: bool = False
 ) -> list[Problem]:
     """The part of `assess` that is about the network, as seen from here."""
     if isinstance(ledger, Follower) and ledger.foreign:
@@ -160,7 +163,7 @@ def assess_network(
     if isinstance(ledger, Follower) and ledger.rest.resting:
         return []
     if not ledger.leased():
-        return [_unleased(folder, ledger, contact)]
+        return [_unleased(folder, ledger, contact, member or _founded(folder))]
     return list(_service(folder, ledger.roster, spare_seats))
 
 
@@ -215,14 +218,14 @@ def _unlinked(folder: Folder, contact: Contact) -> Problem:
     return Problem(Cause.CUT_OFF, text, *_look(folder, "" if answered else advice))
 
 
-def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
+def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) -> Problem:
     waking = isinstance(ledger, Follower) and ledger.rest.waking
     if waking or contact.waited < ledger.roster.parameters.lease_seconds / 2:
         # Only a listed relay gets a lease, so one that the ledger won't list would catch up for ever.
-        if folder.config.role == "relay" and not (folder.key.id in ledger.roster.nodes or _founded(folder)):
+        if folder.config.role == "relay" and not (member or folder.key.id in ledger.roster.nodes):
             return Problem(
                 Cause.CATCHING_UP,
-                "Catching up with the ledger, and asking to be listed. That fails if it has no invitation, "
+                f"Catching up with the ledger, and asking to be listed. {_IF_NEW} if it has no invitation, "
                 f"if {_LAPSED}, or if its operator is banned.",
                 _INVITE_AGAIN,
                 _invite(folder),
@@ -251,15 +254,17 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 
 
-def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[Problem]:
+def _place(folder: Folder, roster: Roster, verdict: Verdict | None, member: bool) -> Iterator[Problem]:
     """What keeps a host or relay from its place on the roster."""
     config, node = folder.config, roster.nodes.get(folder.key.id)
     if node and node.standing is Standing.SUSPENDED:
         text, since = _reason(Standing.SUSPENDED, verdict)
         remedy = "Leave it running: it is challenged again by itself, and serves once it has passed."
         yield Problem(Cause.SUSPENDED, text, remedy, since=since)
-    needs_invitation = config.role == "relay" or (config.role == "host" and roster.invited_only)
-    if needs_invitation and not (folder.invitation or (node and node.member) or _founded(folder)):
+    needs_invitation = not member and (
+        config.role == "relay" or (config.role == "host" and roster.invited_only)
+    )
+    if needs_invitation and not (folder.invitation or (node and node.member)):
         yield Problem(
             Cause.UNINVITED,
             f"It needs an invitation, if it has had none: this network takes only invited {config.role}s.",
@@ -271,7 +276,7 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
         remedy = "It is listed once other founders have brought in more relays, or the founders vote:"
         yield Problem(Cause.UNINVITED, text, remedy, f"hearthnet network exempt {tree.hex()}")
     elif needs_invitation and not node and folder.invitation:
-        text = f"Asking to be listed. That fails if {_LAPSED}."
+        text = f"Asking to be listed. {_IF_NEW} if {_LAPSED}."
         yield Problem(Cause.UNINVITED, text, _INVITE_AGAIN, _invite(folder))
     elif node and not node.member and node.sealing_key and folder.invitation:
         text = "It is no member yet. Its invitation may have expired, been used or revoked, or lack quota."

@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec import to_builtins
 
 from hearthnet import RELEASE
-from hearthnet.node import metrics, programs
+from hearthnet.node import metrics, page, programs
 from hearthnet.node.access import OWNERS_PAGE, error_reply
 from hearthnet.node.condition import Problem
 from hearthnet.node.folder import Folder
@@ -61,5 +61,5 @@ class LateNode:
                 figures = {"ready": False, "link_sent_bytes_total": 0}
                 return web.Response(text=metrics.render(figures, RELEASE, {problem.cause: True}).decode())
             case "/":
-                return web.Response(text="\n".join(problem.lines()), status=503)
+                return page.render_late(self.folder, problem)
         return error_reply(503, "upgrade_needed", " ".join(problem.lines()), request.path.startswith("/api/"))

@@ -79,6 +79,10 @@ class Service(ABC):
     def waiting(self) -> str:
         """Why the program is not ready, as far as the role can tell."""
 
+    def known_member(self) -> bool:
+        """Whether it knows that the ledger lists it with no invitation, which the roster can't show."""
+        return False
+
     def own_problems(self) -> Iterator[Problem]:
         """Those that only the running process can know of."""
         return iter(())
@@ -119,7 +123,7 @@ class Service(ABC):
         clock = self.program.runtime.clock
         contact = Contact(linked, trouble, clock.now() - max(self._waiting_since, clock.woke))
         verdict = self.verdicts.decisive if self.verdicts else None
-        found = assess(self.folder, ledger, contact, self._spare_seats(), verdict, own)
+        found = assess(self.folder, ledger, contact, self._spare_seats(), verdict, own, self.known_member())
         self._seen_since = {each.cause: self._seen_since.get(each.cause, time.time()) for each in found}
         return [replace(each, since=each.since or self._seen_since[each.cause]) for each in found]
 

@@ -129,6 +129,10 @@ class LedgerProcess:
     def leaping(self) -> bool:
         return self._status.leaping
 
+    @property
+    def stranger(self) -> bool:
+        return self._status.stranger
+
     def counters(self) -> dict[str, float]:
         totals = {name: self._former_totals[name] + self._status.totals.get(name, 0) for name in TOTALS}
         return totals | {"ledger_process_id": self.pid}

@@ -72,6 +72,8 @@ class Status(Record):
     forked_at: int | None = None
     leaping: bool = False
     continuity: Continuity | None = None
+    stranger: bool = False
+    """Whether the book has no record of this relay as a member, listed or absent."""
 
 
 @dataclass(eq=False)
@@ -137,6 +139,7 @@ class Worker(Lane):
     def __init__(
         self, job: Job, folder: Folder, sockets: SocketRuntime, runtime: Runtime, store: Store, pipe: Pipe
     ) -> None:
+        self._id = folder.key.id
         self._sockets = sockets
         self._pipe = pipe
         self._links: dict[int, _Link] = {}
@@ -273,5 +276,6 @@ class Worker(Lane):
                 replica.forked_at(),
                 replica.leaping,
                 replica.continuity(),
+                not replica.chain.book.has_member(self._id),
             )
         )

@@ -84,7 +84,10 @@ class RelayService(ListedService):
     def waiting(self) -> str:
         if self.id in self._ledger.roster.nodes:
             return "Listed. Announcing a fresh sealing key."
-        return "Asking to be listed. That fails if its inviter has no quota left, or its operator is banned."
+        return "Asking to be listed."
+
+    def known_member(self) -> bool:
+        return not self._ledger.stranger
 
     def details(self) -> list[str]:
         figures, roster = self.figures(), self._ledger.roster

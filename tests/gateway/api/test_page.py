@@ -58,7 +58,7 @@ def test_an_answer_shows_its_host_cache_hit_and_audit_and_is_marked_when_disprov
     expect(ask(page, "Second")).to_have_class("complete")
     expect(ask(page, "Third")).to_have_class("complete")
     assert [message.content for message in front.gateway.queries[2].request.messages] == [
-        "Second",
+        "First\n\nSecond",
         "Right.",
         "Third",
     ]
@@ -223,7 +223,7 @@ def test_an_answer_is_marked_when_its_audit_fails_after_many_other_queries(page,
         front.chat().read()
     ending.audit = AuditState.FAILED
     expect(ask(page, "Second")).to_have_class("complete")
-    assert [message.content for message in front.gateway.queries[-1].request.messages] == ["Second"]
+    assert [message.content for message in front.gateway.queries[-1].request.messages] == ["First\n\nSecond"]
 
 
 def test_an_unchecked_answer_is_marked_when_its_host_is_suspended_for_wrong_answers(page, front):
@@ -246,7 +246,7 @@ def test_a_ban_that_came_and_went_while_the_tab_was_closed_takes_an_unchecked_an
     expect(ask(page, "Second")).to_have_class("complete")
     expect(ask(page, "Third")).to_have_class("complete")
     assert [message.content for message in front.gateway.queries[-1].request.messages][::2] == [
-        "Second",
+        "First\n\nSecond",
         "Third",
     ]
 

@@ -1,17 +1,23 @@
 """What the chat page does with attachments, drafts and its list of chats."""
 
+import json
+import re
 import threading
+from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect
 
+from hearthnet.gateway.api.bodies import MAX_FILE_BYTES
 from hearthnet.gateway.outcome import AuditState
-from tests.gateway.api.front import complete
+from hearthnet.gateway.web import chats
+from hearthnet.ledger.records import Standing, Verdict
+from tests.gateway.api.front import HOST, LOST, complete
 from tests.gateway.api.test_page import ask, page, visit  # noqa: F401
 
 pytestmark = pytest.mark.real
 
-open_bug = pytest.mark.xfail(strict=True, raises=AssertionError)
+PATIENT = "AbortSignal.timeout = () => new AbortController().signal"
 
 
 @pytest.fixture
@@ -39,6 +45,17 @@ def begin_reading(tab):
         expect(tab.locator("#prompt")).to_be_focused()
 
     return finish
+
+
+def settle(tab):
+    """Waits until the page has saved what it can."""
+    tab.evaluate("async () => (await import('./keeping.js')).check()")
+
+
+def reload(tab):
+    settle(tab)
+    tab.reload()
+    expect(tab.locator("#state")).to_have_text("Ready")
 
 
 def sent_last(front):
@@ -77,40 +94,202 @@ def test_no_question_is_sent_without_the_attachment_that_is_being_read(tab, fron
     assert sent_last(front) == "report.pdf\nThe figures\n\nSum it up."
 
 
-@open_bug
-def test_an_attachment_outlasts_its_stopped_answer(tab, front):
-    front.play("endless", threading.Event())
+@pytest.mark.parametrize("state", ["stopped", "interrupted", "disproved", "distrusted"])
+def test_an_attachment_outlasts_an_answer_that_does_not_stand(tab, front, state):
+    ending = complete(audit=AuditState.PENDING)
+    front.play("Unsound", threading.Event() if state in ("stopped", "interrupted") else ending)
     attach(tab, "notes.txt", b"The figures")
     expect(tab.locator("#prompt")).not_to_have_value("")
     tab.press("#prompt", "Enter")
-    expect(tab.locator("#turns > li")).to_contain_text("endless")
-    tab.click("#stop")
+    expect(turn := tab.locator("#turns > li")).to_contain_text("Unsound")
+    if state == "stopped":
+        tab.click("#stop")
+    elif state == "interrupted":
+        reload(tab)
+    elif state == "disproved":
+        ending.audit = AuditState.FAILED
+    else:
+        front.soon(lambda: front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong.")))
+    expect(turn).to_have_class(state)
+    expect(turn).to_contain_text("your question stays in")
+    tab.click("#chats-open")
+    expect(tab.locator("#chats .badge")).to_have_count(1)
+    tab.click("#chats-close")
     front.play("Yes.", complete())
-    expect(ask(tab, "Be briefer.")).to_have_class("complete")
-    assert "The figures" in sent_last(front)
+    expect(ask(tab, "Be briefer.")).to_contain_text("Yes.")
+    assert sent_last(front) == "notes.txt\nThe figures\n\n\n\nBe briefer."
 
 
-@open_bug
-def test_new_chat_leaves_a_draft_in_its_chat(tab):
+def test_a_question_that_is_asked_again_is_sent_once(tab, front):
+    front.play("endless", threading.Event())
+    expect(ask(tab, "Why?")).to_contain_text("endless")
+    tab.click("#stop")
+    front.play("Because.", complete())
+    expect(ask(tab, "Why?")).to_have_class("complete")
+    assert sent_last(front) == "Why?"
+
+
+def test_a_question_that_failed_is_said_to_be_left_out(tab, front):
+    front.play(LOST)
+    expect(ask(tab, "First")).to_contain_text("left out of the conversation, with your question")
+    front.play("Yes.", complete())
+    expect(ask(tab, "Second")).to_have_class("complete")
+    assert sent_last(front) == "Second"
+
+
+def test_no_file_s_notice_takes_the_place_of_another_s(tab):
+    finish = begin_reading(tab)
+    for name in "a.png", "b.png":
+        attach(tab, name, b"\x89PNG")
+        expect(tab.locator("#notice")).to_contain_text(f"{name} was not attached")
+    assert "Reading report.pdf" in tab.inner_text("#notice")
+    finish()
+    assert tab.inner_text("#notice").count("was not attached") == 2
+    expect(ask(tab, "Without them")).to_have_class("complete")
+    expect(tab.locator("#notice")).to_be_hidden()
+
+
+def test_a_file_that_is_being_read_follows_its_draft_when_an_answer_is_regenerated(tab):
     expect(ask(tab, "First")).to_have_class("complete")
+    tab.fill("#prompt", "Sum it up.")
+    finish = begin_reading(tab)
+    tab.click(".again")
+    finish()
+    assert tab.input_value("#prompt") == "report.pdf\nThe figures\n\nSum it up."
+
+
+def test_regenerating_a_failed_turn_keeps_its_unsent_edit(tab, front):
+    front.play(LOST)
+    expect(ask(tab, "First")).to_have_class("failed")
+    tab.click("#turns .edit")
+    tab.fill(".editor textarea", "First, rewritten")
+    tab.click(".again")
+    tab.click("#earlier")
+    assert tab.input_value(".editor textarea") == "First, rewritten"
+
+
+@pytest.mark.parametrize("asked", [True, False])
+def test_new_chat_leaves_a_draft_in_its_chat(tab, asked):
+    if asked:
+        expect(ask(tab, "First")).to_have_class("complete")
     tab.fill("#prompt", "half a thought")
     tab.click("#reset")
+    assert tab.input_value("#prompt") == ""
+    reload(tab)
     tab.click("#chats-open")
-    tab.locator("#chats .open").filter(has_text="First").click()
+    tab.click("#chats .open")
     assert tab.input_value("#prompt") == "half a thought"
 
 
-@open_bug
+def test_a_system_prompt_that_is_typed_before_the_chat_has_come_replaces_none(tab):
+    tab.click("#system-box summary")
+    tab.fill("#system", "Be brief.")
+    settle(tab)
+    held = []
+    tab.route("**/hearthnet/chats", lambda route: held.append(route))
+    tab.add_init_script(PATIENT)
+    tab.reload()
+    tab.click("#system-box summary")
+    tab.fill("#system", "Rhyme.")
+    tab.unroute("**/hearthnet/chats")  # That lets the held ones go on.
+    expect(tab.locator("#system")).to_have_value("Be brief.\nRhyme.")
+
+
+def paste(tab, size):
+    tab.locator("#prompt").evaluate(
+        """(box, size) => {
+            box.hidden = true;  // Laying it out would take seconds.
+            box.value = "Long ".padEnd(size, "x");
+            box.dispatchEvent(new Event("input"));
+        }""",
+        size,
+    )
+    settle(tab)
+
+
 def test_a_very_long_draft_is_kept_whole_or_the_page_says_that_it_is_not(tab):
-    paste = """(box) => {
-        box.hidden = true;  // Laying it out would take seconds.
-        box.value = "x".repeat(2 ** 20 + 1);
-        box.dispatchEvent(new Event("input"));
-    }"""
-    with tab.expect_response(lambda reply: reply.request.method == "PUT") as saved:
-        tab.locator("#prompt").evaluate(paste)
-    tab.evaluate("async () => (await import('./keeping.js')).check()")
-    assert len(saved.value.request.post_data_json["draft"]) > 2**20 or tab.locator("#unkept").is_visible()
+    paste(tab, chats.MAX_CHAT_BYTES)
+    expect(tab.locator("#unkept")).to_contain_text(re.compile("latest of “Long x.*only the start"))
+    paste(tab, size := chats.MAX_CHAT_BYTES - 1000)
+    expect(tab.locator("#unkept")).to_be_hidden()
+    kept = "async () => (await (await fetch(`hearthnet/chats/${sessionStorage.chat}`)).json()).draft.length"
+    assert tab.evaluate(kept) == size
+
+
+def test_a_cut_copy_from_another_tab_replaces_no_whole_draft(context, front):
+    visit(first := context.new_page(), front)
+    paste(first, chats.MAX_CHAT_BYTES)
+    visit(second := context.new_page(), front)
+    second.click("#chats-open")
+    second.click("#chats .open")
+    second.fill("#prompt", "Short")
+    settle(second)
+    settle(first)
+    assert first.locator("#prompt").evaluate("(box) => box.value.length") == chats.MAX_CHAT_BYTES
+
+
+def test_a_full_gateway_s_warning_names_each_chat_that_is_not_kept(tab, monkeypatch):
+    monkeypatch.setattr(chats, "MAX_ALL_BYTES", 7000)
+    for question in "First", "Second", "Third":
+        tab.click("#reset")
+        expect(ask(tab, question)).to_have_class("complete")
+    expect(tab.locator("#unkept")).to_contain_text("the latest of “Third”, “Second”. The gateway's memory")
+
+
+@pytest.fixture
+def context(browser):
+    with browser.new_context() as context:
+        yield context
+
+
+@contextmanager
+def hidden(tab):
+    """A headless browser hides no tab. Meanwhile a minute passes."""
+    tab.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true })")
+    settle(tab)
+    yield
+    tab.evaluate("const now = Date.now; Date.now = () => now() + 60_000; delete document.hidden")
+
+
+def test_a_tab_that_was_hidden_says_what_a_restart_lost(context, front):
+    visit(tab := context.new_page(), front)
+    expect(ask(tab, "First")).to_have_class("complete")
+    # What is under way must not fetch the other tab's changes.
+    tab.route("**/hearthnet/chats/*", lambda route: route.abort())
+    with hidden(tab):
+        visit(other := context.new_page(), front)
+        other.click("#chats-open")
+        other.click("#chats .open")
+        expect(ask(other, "Further")).to_have_class("complete")
+        other.click("#reset")
+        expect(ask(other, "Second")).to_have_class("complete")
+        other.close()
+        front.stop()
+        front.start()
+        tab.unroute("**/hearthnet/chats/*")
+    expect(tab.locator("#notice")).to_contain_text("One chat is lost. The last changes to “First” are lost.")
+
+
+def test_a_hidden_tab_gives_back_a_chat_that_another_has_called_lost(context, front):
+    visit(tab := context.new_page(), front)
+    expect(ask(tab, "First")).to_have_class("complete")
+    with hidden(tab):
+        front.stop()
+        front.start()
+        visit(other := context.new_page(), front)
+        expect(other.locator("#chats-open")).to_have_text("Chats (1)")
+        expect(other.locator("#notice")).to_be_hidden()
+
+
+def test_a_pdf_that_is_too_large_is_called_so_and_is_not_read(tab, front, tmp_path):
+    with (path := tmp_path / "atlas.pdf").open("wb") as file:
+        file.write(b"%PDF-")
+        file.truncate(3 << 30)
+    tab.set_input_files("#file", path)
+    expect(tab.locator("#notice")).to_contain_text(f"not attached. It is over {MAX_FILE_BYTES >> 20} MiB")
+    reply = front.send("/hearthnet/text", b"%PDF-".ljust(MAX_FILE_BYTES + 1))
+    message = json.load(reply)["error"]["message"]
+    assert reply.status == 413 and "file is over 32 MiB" in message and "/hearthnet/text" not in message
 
 
 def test_a_large_photo_is_not_called_a_long_prompt(tab):

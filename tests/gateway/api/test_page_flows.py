@@ -489,6 +489,7 @@ def test_an_oversized_paste_costs_only_itself(tab, front):
     tab.click("#send")
     tab.wait_for(f"{LAST}.failed .warning", "too long")
     saved(tab, front, '"failed"')
+    tab.wait_for("#unkept", "“First”. It is over 8 MiB, so only the start")
     reload(tab)
     ask(tab, "Third")
     assert sent(front) == ["First", "Hello, world.", "Third"]
@@ -541,7 +542,7 @@ def test_a_ban_counts_though_a_recovery_has_freed_its_number(tab, front):
     ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 2, "Wrong."))
     ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 3, "Verified."))
     ask(tab, "Second")
-    assert sent(front) == ["Second"]
+    assert sent(front) == ["First\n\nSecond"]
 
 
 def test_an_unsent_edit_outlasts_a_reload_until_it_is_cancelled(tab, front):

@@ -76,6 +76,9 @@ _FOUNDERS_CHOOSE = (
 NO_VERDICTS = replace(
     NO_PATH, message="No relay gives the verdicts that the conversation is checked by. Try again."
 )
+_LARGE_FILE = Failure(
+    413, "context_length_exceeded", f"The file is over {MAX_FILE_BYTES >> 20} MiB. Send a part of it."
+)
 _BANNED = Failure(
     400,
     DISPROVED.code,
@@ -133,7 +136,8 @@ def add_routes(
     embed("/api/embeddings", OllamaReply, vectors.ollama_single)
     app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
     app.router.add_get("/hearthnet/bans", reading(api.bans))
-    app.router.add_post("/hearthnet/text", reading(api.text, most=MAX_FILE_BYTES, cost=lambda size: 2 * size))
+    text = reading(api.text, most=MAX_FILE_BYTES, too_long=_LARGE_FILE, cost=lambda size: 2 * size)
+    app.router.add_post("/hearthnet/text", text)
     page.add_routes(app, gateway, recent)
     chats.add_routes(app, timers, bodies)
 

@@ -1,4 +1,4 @@
-// The conversation. Only answers that stand go back to a host.
+// The conversation. All that it shows goes back to a host, but for answers that don't stand and questions that failed.
 
 import { $, call, getJson, recall, remember, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
@@ -8,6 +8,7 @@ import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
 const PROGRESS_MS = 1000;
 const LONGEST_PROMPT = 1 << 20;
+const LARGEST_PDF = 32 << 20;
 
 // The chat that is shown. It is listed once it has any text.
 let chat = keeping.blank();
@@ -17,6 +18,8 @@ let awaited = recall("chat");
 let offered = null;
 let doomed = null;
 let running = null;
+// Notices by their subject: a file, or the chat. None takes another's place, and they stay until the user goes on.
+const notices = new Map();
 // The files that are being read for the message of the chat that is shown.
 const awaitedFiles = new Set();
 let restored = false;
@@ -26,6 +29,7 @@ let leaving = false;
 addEventListener("beforeunload", (event) => (leaving = !event.defaultPrevented));
 
 const unanswered = ({ state }) => ["failed", "disproved"].includes(state);
+const causeOf = (error) => (error instanceof TypeError ? "The connection to the gateway was lost." : error.message);
 const placeOf = (element) => Array.from($("turns").children).indexOf(element.closest("#turns > li"));
 
 const showList = () => drawList(keeping.all(), chat, doomed);
@@ -40,16 +44,12 @@ export async function restore() {
 }
 
 keeping.watch({
-  onLoad(lost, cut) {
+  onLoad() {
     restored = true;
     const kept = keeping.all().find(({ name }) => name === awaited);
     if (kept) resume(kept);
     awaited = null;
     remember("chat", chat.name);
-    const chats = lost === 1 ? "One chat is lost. It was" : `${lost} chats are lost. They were`;
-    const gone = lost ? [`${chats} only in the gateway's memory, which a restart clears, as do 12 hours unseen.`] : [];
-    const behind = cut.map((each) => `The last changes to “${keeping.titleOf(each)}” never reached the gateway, and are lost.`);
-    tell([...gone, ...behind].join(" "));
   },
   onTaken: (taken) => taken === chat && showChat(chat),
   onParted(parted) {
@@ -63,7 +63,10 @@ keeping.watch({
     open(keeping.blank());
     tell("That chat was deleted in another tab.");
   },
-  onKept: showList,
+  onKept() {
+    showList();
+    showNotices();
+  },
 });
 
 // What was typed while the page waited for the gateway joins the chat that it waited for.
@@ -71,8 +74,7 @@ function resume(kept) {
   const early = chat;
   if (early.changes) {
     kept.turns.push(...early.turns);
-    kept.system = early.system || kept.system;
-    kept.draft = [kept.draft, early.draft].filter(Boolean).join("\n");
+    for (const box of ["system", "draft"]) kept[box] = [kept[box], early[box]].filter(Boolean).join("\n");
     keeping.change(kept);
     keeping.discard(early);
   }
@@ -81,9 +83,23 @@ function resume(kept) {
 
 function tell(words, other = null) {
   offered = other;
+  notices.delete("chat"); // It comes last, beside its button.
+  notices.set("chat", words);
+  showNotices();
+}
+
+function clearNotices() {
+  notices.clear();
+  keeping.forgetLosses();
+  tell("");
+}
+
+function showNotices() {
+  const reading = Array.from(awaitedFiles, ({ name }) => `Reading ${name}…`);
+  const words = [keeping.losses(), ...reading, ...notices.values()].filter(Boolean).join(" ");
   $("notice").hidden = !words;
-  $("notice-text").textContent = words;
-  $("earlier").hidden = !other;
+  if ($("notice-text").textContent !== words) $("notice-text").textContent = words;
+  $("earlier").hidden = !offered;
 }
 
 function showChat(next) {
@@ -96,16 +112,17 @@ function showChat(next) {
   showEnd();
 }
 
-function open(next) {
+// The files that are being read go where the draft does.
+function open(next, withDraft = next === chat) {
   const left = chat;
-  const dropped = next === left ? [] : [...awaitedFiles];
-  if (next !== left) {
-    running?.abort();
+  if (next !== left) running?.abort();
+  if (!withDraft) {
+    for (const file of awaitedFiles) notices.set(file, `${file.name} was not attached, since its chat was left.`);
     awaitedFiles.clear();
   }
   awaited = null;
   remember("chat", next.name);
-  tell(dropped.map((file) => `${file.name} was not attached, since another chat was opened.`).join(" "));
+  tell("");
   showChat(next);
   // A chat in which nothing was written has at most the system prompt of the chat before.
   const unused = !left.turns.length && !left.draft && left !== next;
@@ -115,7 +132,7 @@ function open(next) {
 // Goes on in a new chat with the first `count` turns, so that the later ones stay as they are in the old.
 function branch(count) {
   const [old, { system, draft }] = [chat, chat];
-  open(keeping.blank({ system, draft, turns: structuredClone(old.turns.slice(0, count)) }));
+  open(keeping.blank({ system, draft, turns: structuredClone(old.turns.slice(0, count)) }), true);
   if (draft) keeping.change(Object.assign(old, { draft: "" }));
 }
 
@@ -175,15 +192,19 @@ function add(turn, chunk) {
   Object.assign(turn, { id: chunk.id }, chunk.hearthnet);
 }
 
-function messagesFor(question) {
+// A question whose answer doesn't stand joins the next, since many models take only turns that alternate.
+// One that failed may be why it did, and would then fail every later turn.
+function messages() {
   const system = $("system").value;
-  const history = chat.turns
-    .filter(({ state }) => state === "complete")
-    .flatMap(({ question, text }) => [
-      { role: "user", content: question },
-      { role: "assistant", content: text },
-    ]);
-  return [...(system.trim() ? [{ role: "system", content: system }] : []), ...history, { role: "user", content: question }];
+  const all = system.trim() ? [{ role: "system", content: system }] : [];
+  let questions = [];
+  for (const turn of chat.turns.filter(({ state }) => state !== "failed")) {
+    if (turn.question !== questions.at(-1)) questions.push(turn.question);
+    if (turn.state !== "complete") continue;
+    all.push({ role: "user", content: questions.join("\n\n") }, { role: "assistant", content: turn.text });
+    questions = [];
+  }
+  return [...all, { role: "user", content: questions.join("\n\n") }];
 }
 
 // Until its text begins, the gateway says what an answer is waiting for.
@@ -199,24 +220,30 @@ async function followProgress(turn, tag) {
 
 // A file's text goes into the message, where the user sees all that will be sent.
 async function attach(file) {
-  tell(`Reading ${file.name}…`);
   awaitedFiles.add(file);
+  showNotices();
   try {
-    const isPdf = (await file.slice(0, 5).text()) === "%PDF-";
-    const bytes = await (isPdf ? file : file.slice(0, LONGEST_PROMPT + 1)).arrayBuffer();
-    const text = isPdf ? (await (await call("hearthnet/text", { method: "POST", body: bytes })).json()).text : plainText(bytes);
-    if (!awaitedFiles.has(file)) throw new Error("Another chat was opened while it was read.");
-    $("prompt").value = `${file.name}\n${text}\n\n${$("prompt").value}`;
-    changed();
-    tell("");
+    const text = await ((await file.slice(0, 5).text()) === "%PDF-" ? pdfText(file) : plainText(file));
+    if (awaitedFiles.has(file)) {
+      $("prompt").value = `${file.name}\n${text}\n\n${$("prompt").value}`;
+      changed();
+    }
   } catch (error) {
-    tell(`${file.name} was not attached. ${error.message}`);
+    if (awaitedFiles.has(file)) notices.set(file, `${file.name} was not attached. ${causeOf(error)}`);
   }
   awaitedFiles.delete(file);
+  if (!awaitedFiles.size) notices.delete("early");
+  showNotices();
   $("prompt").focus();
 }
 
-function plainText(bytes) {
+async function pdfText(file) {
+  if (file.size > LARGEST_PDF) throw new Error(`It is over ${LARGEST_PDF >> 20} MiB. Attach a part of it.`);
+  return (await (await call("hearthnet/text", { method: "POST", body: await file.arrayBuffer() })).json()).text;
+}
+
+async function plainText(file) {
+  const bytes = await file.slice(0, LONGEST_PROMPT + 1).arrayBuffer();
   const tooLong = bytes.byteLength > LONGEST_PROMPT;
   try {
     // The start of a longer file may end within a character.
@@ -252,7 +279,7 @@ async function answer(turn, refresh) {
       },
       body: JSON.stringify({
         model: $("model").value,
-        messages: messagesFor(turn.question),
+        messages: messages(),
         stream: true,
         stream_options: { include_usage: true },
       }),
@@ -265,7 +292,7 @@ async function answer(turn, refresh) {
     turn.state = "complete";
     await Promise.all(ownerOf(turn).map(keeping.change)); // What is shown as complete is still so after a reload.
   } catch (error) {
-    turn.reason = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
+    turn.reason = causeOf(error);
     if (signal.aborted) turn.state = "stopped";
     else if (leaving && error instanceof TypeError) turn.state = "interrupted";
     else turn.state = "failed"; // `reviewTurns` learns whether jurors saw it.
@@ -327,9 +354,9 @@ export function startChat(refresh) {
     chat.system = $("system").value;
     const retried = count && unanswered(replaced[0]) ? replaced[0].question : null;
     // A question that got nothing is only asked again, so there is no earlier version to keep.
-    const bare = count === 1 && retried === question && !replaced[0].text && !replaced[0].thought;
+    const bare = count === 1 && retried === question && !(replaced[0].text || replaced[0].thought || replaced[0].edit);
     const turn = { question, text: "", thought: "", state: "running", hosts: [] };
-    tell("");
+    clearNotices();
     if (bare) chat.turns.pop();
     else if (count) {
       branch(place);
@@ -351,8 +378,9 @@ export function startChat(refresh) {
   $("composer").addEventListener("submit", (event) => {
     event.preventDefault();
     $("prompt").focus();
-    if (awaitedFiles.size) tell("A file is still being read. Send your message once its text is in it.");
-    else ask($("prompt").value);
+    if (!awaitedFiles.size) return ask($("prompt").value);
+    notices.set("early", "A file is still being read. Send your message once its text is in it.");
+    showNotices();
   });
   sendOnEnter($("prompt"));
   $("attach").addEventListener("click", () => $("file").click());
@@ -396,7 +424,8 @@ export function startChat(refresh) {
     if (event.detail < 2) running?.abort();
   });
   $("reset").addEventListener("click", () => {
-    if (chat.turns.length) branch(0);
+    clearNotices();
+    if (chat.turns.length || chat.draft || awaitedFiles.size) open(keeping.blank({ system: chat.system }));
     changed();
     $("prompt").focus();
   });
@@ -412,6 +441,7 @@ export function startChat(refresh) {
     const chosen = keeping.all().find((each) => each.name === name);
     if (!chosen) return;
     if (action === "open") {
+      clearNotices();
       open(chosen);
       $("chats-dialog").close();
       $("prompt").focus();

@@ -13,9 +13,11 @@ import { $, call, recall, remember, unlessKept } from "./common.js";
 const PATIENCE_MS = 4000;
 // The least time between saves, which bounds the text that a reload in mid-answer can miss.
 const PAUSE_MS = 200;
-// No request can hold more characters than this, so only the start of a longer paste is kept.
+// Of a chat that is too large for the gateway, the rest is kept if only its texts that no request can hold are cut.
+const LARGEST_CHAT = 8 << 20;
 const LONGEST_TEXT = 1 << 20;
 const KEPT_OF_LONGER = 2000;
+const CUT = `It is over ${LARGEST_CHAT >> 20} MiB, so only the start of its longest texts is kept.`;
 const LISTED = "chat ";
 
 const newName = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
@@ -28,6 +30,9 @@ const chats = new Set();
 // Chats that the gateway lacks as they are here, and those of them that have text which only this page knows.
 const unsaved = new Set();
 const written = new Set();
+// By each name, the count of changes that the list had and the gateway lacked, until another tab gives them back.
+const missing = new Map();
+let lastCompared = 0;
 let outage = "";
 let checkDue = false;
 let working = null;
@@ -36,12 +41,14 @@ let urgent = false;
 let loaded = false;
 let watcher = null;
 
-// The watcher gets `onLoad(lost, cut)` once, and `onKept()` after each round. When a chat has been deleted, or changed
+// The watcher gets `onLoad()` once, and `onKept()` after each round. When a chat has been deleted, or changed
 // in another tab, or in both, it gets `onGone`, `onTaken` or `onParted`.
 export const watch = (given) => (watcher = given);
 
 export const blank = (fields) => ({ name: newName(), version: "", changes: 0, system: "", draft: "", turns: [], ...fields });
 export const titleOf = ({ turns, draft, system }) => (turns[0]?.question ?? (draft || system)).trim().slice(0, 80);
+const titlesOf = (some) => some.map((chat) => `“${titleOf(chat)}”`).join(", ");
+const named = (name) => Array.from(chats).find((chat) => chat.name === name);
 const answering = ({ turns }) => turns.at(-1)?.state === "running";
 
 const countOf = (name) => localStorage.getItem(LISTED + name);
@@ -134,7 +141,10 @@ async function compare() {
   }
   if (!loaded) listOlderChat();
   const here = new Map(Array.from(chats, (chat) => [chat.name, chat]));
-  const names = [...new Set([...listedNames().filter((name) => countOf(name) > 0), ...here.keys()])];
+  const counts = new Map(listedNames().map((name) => [name, Number(countOf(name))]));
+  const names = [...new Set([...listedNames().filter((name) => counts.get(name) > 0), ...here.keys()])];
+  // A page that has kept in touch holds every chat, but for what another tab is saving just now.
+  const wasAway = outage || Date.now() - lastCompared > PATIENCE_MS;
   const versions = names.length ? await (await ask("", { method: "POST", body: JSON.stringify(names) })).json() : {};
   for (const name of names) {
     const [chat, version] = [here.get(name), versions[name]];
@@ -143,17 +153,38 @@ async function compare() {
     else if (version === undefined || (chat.refusal && !chat.tooLarge)) unsaved.add(chat);
     else if (version !== chat.version && !written.has(chat)) await reconcile(chat);
   }
-  if (!loaded) countLosses(names.filter((name) => !here.has(name)));
+  if (!document.hidden) {
+    if (wasAway) countLosses(counts);
+    lastCompared = Date.now();
+  }
+  if (!loaded) watcher.onLoad();
+  loaded = true;
 }
 
 // A lost chat stays listed, with no changes to miss, since a tab in the background may yet give it back.
-function countLosses(names) {
-  const held = new Map(Array.from(chats, (chat) => [chat.name, chat]));
-  const behind = names.filter((name) => (held.get(name)?.changes ?? 0) < countOf(name));
-  for (const name of behind) list(held.get(name) ?? { name, changes: 0 });
-  loaded = true;
-  watcher.onLoad(behind.filter((name) => !held.has(name)).length, behind.flatMap((name) => held.get(name) ?? []));
+function countLosses(counts) {
+  for (const [name, count] of counts) {
+    const chat = named(name) ?? { name, changes: 0 };
+    if (chat.changes >= count || Number(countOf(name)) !== count) continue;
+    missing.set(name, count);
+    list(chat);
+  }
 }
+
+// A chat that is wholly lost has no title, since none is on the browser's disk.
+export function losses() {
+  const names = Array.from(missing.keys()).filter((name) => countOf(name) !== null);
+  const cut = names.flatMap((name) => named(name) ?? []);
+  const lost = names.length - cut.length;
+  const what = [
+    lost && (lost === 1 ? "One chat is lost." : `${lost} chats are lost.`),
+    cut.length && `The last changes to ${titlesOf(cut)} are lost.`,
+  ].filter(Boolean);
+  const why = "Chats are only in open tabs, which give them back, and in the gateway's memory, which a restart clears, as do 12 hours unseen.";
+  return what.length ? [...what, why].join(" ") : "";
+}
+
+export const forgetLosses = () => missing.clear();
 
 // The page of 0.6.0 kept one chat for each tab, and counted its changes in the tab's own storage.
 function listOlderChat() {
@@ -164,6 +195,7 @@ function listOlderChat() {
 
 async function fetchChat(name) {
   const kept = await ask(`/${name}`).then((reply) => reply.json(), unlessKept);
+  if (kept?.changes >= missing.get(name)) missing.delete(name);
   const turns = [...(kept?.turns ?? []), ...(kept?.replaced?.turns ?? [])];
   for (const turn of turns) if (turn.state === "running") turn.state = "interrupted";
   return kept && blank({ time: Date.now(), ...kept, name, listed: true });
@@ -181,7 +213,7 @@ function hold(chat) {
 
 const holdsAll = (theirs, ours) =>
   theirs.changes >= ours.changes &&
-  ours.turns.every(({ question, text }, n) => theirs.turns[n]?.question === clipped(question) && theirs.turns[n].text.startsWith(text));
+  ours.turns.every(({ question, text }, n) => theirs.turns[n]?.question === question && theirs.turns[n].text.startsWith(text));
 
 async function reconcile(chat) {
   const theirs = await fetchChat(chat.name);
@@ -203,16 +235,23 @@ function part(chat) {
 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
 
+function encode({ changes, time, system, draft, turns }, version, keep = (text) => text) {
+  turns = turns.map((turn) => ({ ...turn, question: keep(turn.question), edit: turn.edit && keep(turn.edit) }));
+  return JSON.stringify({ version, changes, time, system: keep(system), draft: keep(draft), turns });
+}
+
 async function send(chat) {
   unsaved.delete(chat);
   if (!chats.has(chat) || deleted(chat)) return;
   const anew = written.delete(chat);
   const version = anew ? `${writer}.${++writes}` : chat.version;
-  const turns = chat.turns.map((turn) => ({ ...turn, question: clipped(turn.question), edit: turn.edit && clipped(turn.edit) }));
-  const body = JSON.stringify({ version, changes: chat.changes, time: chat.time, system: clipped(chat.system), draft: clipped(chat.draft), turns });
+  const whole = encode(chat, version);
+  const tooLarge = new TextEncoder().encode(whole).length > LARGEST_CHAT;
+  const body = tooLarge ? encode(chat, version, clipped) : whole;
   try {
     await ask(`/${chat.name}?${new URLSearchParams({ writer, seen: chat.version, version })}`, { method: "PUT", body });
-    Object.assign(chat, { version, refusal: "", tooLarge: false });
+    Object.assign(chat, { version, refusal: tooLarge ? CUT : "", tooLarge });
+    if (tooLarge) written.add(chat);
     if (!deleted(chat) && !overtaken(chat)) list(chat);
   } catch (error) {
     if (anew) written.add(chat);
@@ -230,13 +269,17 @@ export function doubt(error) {
 }
 
 function report() {
-  const refused = all().find(({ refusal }) => refusal);
-  let words = refused ? `A reload would now lose the latest of “${titleOf(refused)}”. ${refused.refusal}` : "";
+  const refused = all().filter(({ refusal }) => refusal).sort((a, b) => b.time - a.time);
+  const warning = (cause) => `A reload would now lose the latest of ${titlesOf(refused.filter(({ refusal }) => refusal === cause))}. ${cause}`;
+  let words = Array.from(new Set(refused.map(({ refusal }) => refusal)), warning).join(" ");
   if (outage && all().length) words = `A reload would now lose your chats. ${outage}`;
   $("unkept").hidden = !words;
   if ($("unkept").textContent !== words) $("unkept").textContent = words;
   watcher.onKept();
 }
+
+// A count that falls is another tab's word that changes are lost. This one may have them, though it is hidden.
+addEventListener("storage", ({ oldValue, newValue }) => loaded && newValue && Number(newValue) < Number(oldValue) && check());
 
 addEventListener("beforeunload", (event) => {
   if (!$("unkept").hidden) event.preventDefault();

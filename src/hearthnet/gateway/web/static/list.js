@@ -4,6 +4,14 @@ import { $, badge, make, show } from "./common.js";
 import { titleOf } from "./keeping.js";
 
 const LONGEST_ENDING = 120;
+// For a last answer that doesn't stand.
+const MARKS = {
+  disproved: ["bad", "answer found wrong"],
+  distrusted: ["bad", "host banned"],
+  failed: ["bad", "answer failed"],
+  stopped: ["wary", "stopped"],
+  interrupted: ["wary", "cut off"],
+};
 
 const button = (className, value, ...children) => Object.assign(make("button", className, ...children), { type: "button", value });
 
@@ -17,8 +25,8 @@ function row(chat, open, doomed) {
   const opener = button("open", `open ${name}`, make("span", "title", titleOf(chat)), facts);
   if (chat === open) opener.setAttribute("aria-current", "true");
   const deleter = button("link delete", `delete ${name}`, chat === doomed ? "Delete for good?" : "Delete");
-  const disproved = turns.at(-1)?.state === "disproved" ? [badge("bad", "answer found wrong")] : [];
-  return make("li", "", opener, ...disproved, ...(refusal ? [badge("bad", "not kept")] : []), deleter);
+  const marks = [MARKS[turns.at(-1)?.state], refusal && ["bad", "not kept"]].filter(Boolean);
+  return make("li", "", opener, ...marks.map((mark) => badge(...mark)), deleter);
 }
 
 // `doomed` is the chat whose Delete has been pressed once.

@@ -37,7 +37,8 @@ async function refresh() {
   } catch (error) {
     drawNothingKnown();
     lostTouch(error);
-    if (error.code !== "invalid_api_key") return setState("bad", "Gateway not answering");
+    if (typeof error.code !== "string") return setState("bad", "Gateway not answering");
+    if (error.code !== "invalid_api_key") return setState("bad", "Not ready", error.message);
     setState("bad", "Needs its key");
     $("key-refused").hidden = !recall("key");
     $("key-dialog").showModal();

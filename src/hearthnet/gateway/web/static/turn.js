@@ -3,7 +3,8 @@
 import { auditBadge, badge, copyButton, make, nodeName, show } from "./common.js";
 import { markdown } from "./markdown.js";
 
-const LEFT_OUT = "It is left out of the conversation.";
+const LEFT_OUT = "It is left out of the conversation, but your question stays in.";
+const BOTH_LEFT_OUT = "It is left out of the conversation, with your question.";
 const WARNINGS = {
   stopped: `This answer was stopped. ${LEFT_OUT}`,
   interrupted: `This answer was cut off by a reload, unless another tab is still getting it. ${LEFT_OUT}`,
@@ -39,7 +40,7 @@ export function draw(turn) {
     Object.assign(answer, { source: turn.text, className: look });
   }
   warning.className = `warning ${["stopped", "interrupted"].includes(turn.state) ? "wary" : "bad"}`;
-  const words = turn.state === "failed" ? `This answer failed. ${turn.reason}` : (WARNINGS[turn.state] ?? "");
+  const words = turn.state === "failed" ? `This answer failed. ${turn.reason} ${BOTH_LEFT_OUT}` : (WARNINGS[turn.state] ?? "");
   if (warning.textContent !== words) warning.textContent = words;
   show(facts, turn.state === "running" ? [badge("", turn.queued ? "waiting for other tabs' answers…" : (!turn.text && turn.progress) || "answering…")] : badges(turn));
   return element;

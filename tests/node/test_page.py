@@ -85,7 +85,9 @@ def address(front, tmp_path, monkeypatch):  # noqa: F811
 @pytest.fixture
 def tab(page):  # noqa: F811
     """It refreshes itself without the long wait."""
-    page.add_init_script("const every = setInterval; window.setInterval = (act) => every(act, 100)")
+    page.add_init_script(
+        "window.setInterval = (act) => setTimeout(() => act().then(() => setInterval(act)), 100)"
+    )
     return page
 
 
@@ -99,14 +101,13 @@ def test_an_open_page_shows_the_remedy_while_its_node_lacks_the_release(address,
         assert tab.reload().status == 503
     expect(tab.locator("body")).to_contain_text(REMEDY)
     expect(tab.locator("code")).to_contain_text("hearthnet upgrade PROGRAM")
-    assert "stopped" not in tab.inner_text("body") and not tab.locator("button").count()
+    expect(tab.locator("body")).not_to_contain_text("stopped")
+    expect(tab.locator("button")).to_have_count(0)
     address.serving(role)
     expect(tab.locator("#condition")).to_have_text(SERVING)
 
 
-def test_a_chat_page_shows_the_remedy_and_keeps_its_chat_until_the_gateway_has_the_release(
-    address, front, tab
-):  # noqa: F811
+def test_a_chat_page_shows_the_remedy_and_keeps_its_chat_while_its_gateway_is_late(address, front, tab):  # noqa: F811
     front.start()
     visit(tab, front)
     expect(ask(tab, "First")).to_have_class("complete")

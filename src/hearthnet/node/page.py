@@ -30,10 +30,7 @@ async function look() {
   const reply = await fetch(location.href, { headers, signal: AbortSignal.timeout(4000) });
   const text = await reply.text(), page = parse(text);
   if (page.getElementById("condition")) return page;
-  if (reply.ok) {
-    location.reload();
-    return document;
-  }
+  if (reply.ok) return new Promise(() => location.reload());
   const { code, message } = JSON.parse(text).error;
   return trouble(code === "invalid_api_key" ? "It needs its key." : "It refuses this page.", message);
 }

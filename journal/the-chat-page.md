@@ -50,6 +50,30 @@ Each regeneration adds a row. Chats still end when a gateway stops with no page 
 
 In Chromium and Firefox, chats outlasted a restart of the browser, another profile saw none of them, and markup in the list stayed text. From the code alone: clearing the site's data counts as deleting every chat.
 
+## What is sent, and what is lost
+
+A tester of 0.7.0, a model, [found](bugs/the-chat-page-mislays-attachments-and-drafts.md) files that were on screen and not sent, and losses with no true warning.
+The rule is now that all that is shown is sent, unless its own turn says otherwise, and that no notice takes the place of another.
+
+| For a question whose answer doesn't stand | |
+|---|---|
+| Leave it out, and say so | True, but "be briefer" after Stop then reaches the model without the document |
+| Send it only if it has an attachment | Earlier releases' chats don't record that, and a paste is no different |
+| Send it as a message of its own | Some templates refuse two users' turns in a row |
+| Join even a failed one to the next | One that failed for its length would fail every later turn. It also comes back to the message box, as if never sent |
+| **Join it to the next, unless it failed** | Chosen. The same question twice in a row is sent once |
+
+**Cost.** Stop no longer takes a question back: Edit does. A draft of up to 8 MiB is sent to the gateway whole at each change.
+
+| When to count losses | |
+|---|---|
+| At the first load | Missed what a restart took while the tab was hidden |
+| At every refresh | Another tab lists a change before it saves it, so each keystroke there could look lost |
+| Also list what the gateway has confirmed | Exact, but it doubles what is on the browser's disk, and pages of 0.7.0 wouldn't write it. Not built |
+| **After an outage, or 4 s out of touch** | Chosen. The notice goes if another tab brings the changes after all |
+
+A chat that is wholly lost is counted and not named, since its title would have to be on the browser's disk. A chat that another tab holds, and that a full gateway refuses, is called lost until there is room.
+
 ## Markdown
 
 An [earlier page](three-apis-one-rule.md) rejected libraries, because HTML needs a sanitiser and a hole in the content policy. That

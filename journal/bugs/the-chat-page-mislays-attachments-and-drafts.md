@@ -1,36 +1,43 @@
 # The chat page mislays attachments and drafts, and says false things
 
-Status: partly fixed
+Status: fixed
 
-Found by an independent tester, a model, on 0.7.0. The causes are from reading the page's code. Each test is in `tests/gateway/api/test_page_drafts.py`, and is expected to fail unless its row says fixed.
+Found by an independent tester, a model, on 0.7.0. Rows marked \* showed in reading the code for the others. Each test is in `tests/gateway/api/test_page_drafts.py`, and failed before its fix.
+The options are in [the page's journal](../the-chat-page.md#what-is-sent-and-what-is-lost).
 
 ## An attachment
 
-| How it shows | Cause | A fix to try | Test |
+| How it shows | Cause | Fix | Test |
 |---|---|---|---|
-| Attach a long PDF, and open another chat while it is read. Its text lands there | `attach` writes to whichever message box is shown when the text comes | **Fixed.** Leaving a chat gives up its files, and the page says so | `test_an_attachment_stays_out_of_a_chat_that_was_opened_while_it_was_read` |
-| Press Send while it is read. The question goes without it | Nothing tells `ask` that a file is being read | **Fixed.** Send says that a file is being read, and keeps the message | `test_no_question_is_sent_without_the_attachment_that_is_being_read` |
-| After a stopped or disproved answer, the file stays on screen, but later turns lack it | The file is part of its question, and `messagesFor` leaves out both halves of a turn that doesn't stand. The warning speaks only of the answer | Send the question without its answer | `test_an_attachment_outlasts_its_stopped_answer` |
+| Attach a long PDF, and open another chat while it is read. Its text lands there | `attach` writes to whichever message box is shown when the text comes | Leaving a chat gives up its files, and the page says so | `test_an_attachment_stays_out_of_a_chat_that_was_opened_while_it_was_read` |
+| Press Send while it is read. The question goes without it | Nothing tells `ask` that a file is being read | Send says that a file is being read, and keeps the message | `test_no_question_is_sent_without_the_attachment_that_is_being_read` |
+| After a stopped or disproved answer, the file stays on screen, but later turns lack it | The file is part of its question, and both halves of a turn that doesn't stand were left out. The warning spoke only of the answer | The question joins the next. One that failed is left out, and the page says so, as `hearthnet chat` now does | `test_an_attachment_outlasts_an_answer_that_does_not_stand` |
+| \* Of several files, one that was read wiped out the notice that another was refused | There was one notice, and the last writer won | Each file has its own, until the user sends or leaves | `test_no_file_s_notice_takes_the_place_of_another_s` |
+| \* Regenerate took the draft along, and dropped the file that was being read for it | Its own notice replaced that of the file | The file goes with the draft | `test_a_file_that_is_being_read_follows_its_draft_when_an_answer_is_regenerated` |
 
 ## Lost text
 
-| How it shows | Cause | A fix to try | Test |
+| How it shows | Cause | Fix | Test |
 |---|---|---|---|
-| New chat takes the draft out of the old chat | It shares `branch` with Edit and Regenerate, where the draft should follow | Leave the draft | `test_new_chat_leaves_a_draft_in_its_chat` |
-| A reload cuts a draft of over 1 MiB to 2,000 characters, with no warning before | `clipped` cuts what is saved, and the save then counts as whole | Treat it as a refused save | `test_a_very_long_draft_is_kept_whole_or_the_page_says_that_it_is_not` |
-| The warning of full storage names one chat of several, and can name the wrong one | `report` takes the first chat that has a refusal | Name them all | None yet |
-| A hidden tab doesn't say that a restart lost chats | Not traced. Losses are counted only at a page's first load, and a hidden tab doesn't poll | | None, since the tests' browser hides no tab |
+| New chat takes the draft out of the old chat | It shares `branch` with Edit and Regenerate, where the draft should follow | The draft stays | `test_new_chat_leaves_a_draft_in_its_chat` |
+| A reload cuts a draft of over 1 MiB to 2,000 characters, with no warning before | `clipped` cuts what is saved, and the save then counts as whole | A chat of up to 8 MiB is kept whole. A larger one is cut as before, with a warning that names it | `test_a_very_long_draft_is_kept_whole_or_the_page_says_that_it_is_not` |
+| The warning of full storage names one chat of several, and can name the wrong one | `report` took the first chat that has a refusal, which is the oldest | It names them all, newest first | `test_a_full_gateway_s_warning_names_each_chat_that_is_not_kept` |
+| A hidden tab doesn't say that a restart lost chats | It doesn't poll, so it lacks what other tabs wrote meanwhile. Losses were counted only at a page's first load | They are counted whenever a tab has been out of touch | `test_a_tab_that_was_hidden_says_what_a_restart_lost` |
+| \* A new tab called a chat lost that a hidden one still held | The hidden tab gave it back only once it was shown | It does so when the browser's list shows the loss, and the notice goes | `test_a_hidden_tab_gives_back_a_chat_that_another_has_called_lost` |
+| \* Another tab's cut copy replaced a whole draft | A cut save counted as whole | Both versions stay | `test_a_cut_copy_from_another_tab_replaces_no_whole_draft` |
+| \* Regenerating a failed turn lost its unsent edit | A turn with no answer was taken to have nothing to keep | An edit counts | `test_regenerating_a_failed_turn_keeps_its_unsent_edit` |
+| \* A system prompt that was typed before a reloaded chat had come replaced that chat's | Only drafts were joined | So are these | `test_a_system_prompt_that_is_typed_before_the_chat_has_come_replaces_none` |
 
 ## False words
 
-| How it shows | Cause | A fix to try | Test |
+| How it shows | Cause | Fix | Test |
 |---|---|---|---|
-| A photo of 3 MB is "longer than a prompt may be" | The size is checked before the kind | **Fixed.** Its start is decoded first | `test_a_large_photo_is_not_called_a_long_prompt` |
-| A PDF of 58 MB is sent to the endpoint that refused it | All endpoints share one message for a body that is too long | Give that endpoint its own | None yet |
-| A file of 3 GB has "permission problems" | The whole file is read before its size is checked, and the browser's error is shown | **Partly fixed.** Of a file that is no PDF, only the start is read. A PDF's size should be checked first | None, since it takes such a file |
-| The list of chats shows a disproved answer with no mark | A row shows the last answer's text, whatever its state | **Fixed.** It has a badge | `test_the_list_of_chats_shows_no_disproved_answer_unmarked` |
+| A photo of 3 MB is "longer than a prompt may be" | The size is checked before the kind | Its start is decoded first | `test_a_large_photo_is_not_called_a_long_prompt` |
+| A PDF of 58 MB is sent to the endpoint that refused it | All endpoints share one message for a body that is too long | That endpoint has its own | `test_a_pdf_that_is_too_large_is_called_so_and_is_not_read` |
+| A file of 3 GB has "permission problems" | The whole file is read before its size is checked, and the browser's error is shown | Of a file that is no PDF, only the start is read. A PDF's size is checked first | The same, with a sparse file |
+| The list of chats shows a disproved answer with no mark | A row shows the last answer's text, whatever its state | It has a badge, as has every answer that doesn't stand | `test_the_list_of_chats_shows_no_disproved_answer_unmarked` |
 
 ## A tester of the fixes
 
-A model found with `new_chat_sends_a_question_without_its_file` that **New chat** takes the draft along, drops the file that is being read, and said so only once that was read. So the question could go without it. The page now says it at once:
+A model found with `new_chat_sends_a_question_without_its_file` that **New chat** took the draft along, dropped the file that was being read, and said so only once that was read. So the question could go without it. The page now says it at once:
 `test_a_new_chat_says_at_once_that_the_file_being_read_is_left_out`.

@@ -150,7 +150,7 @@ def test_a_page_that_was_opened_with_its_password_stays_current(address, front, 
     with browser.new_context(http_credentials={"username": "me", "password": "secret"}) as context:
         (tab := context.new_page()).goto(front.url)
         address.serving("host", Problem(Cause.RESTING, "Paused."), api_key="secret")
-        expect(tab.locator("#condition")).to_have_text("Not ready.Paused.")
+        expect(tab.locator("#condition")).to_have_text("Paused.It is not ready.")
 
 
 def test_the_button_asks_a_browser_for_the_password_and_a_program_for_its_key(address, front):  # noqa: F811

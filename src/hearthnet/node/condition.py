@@ -120,10 +120,10 @@ def assess(
 ) -> list[Problem]:
     """`verdict` gave this node its standing, and `own` is what only its running process can know.
 
-    So is whether it is a `member` while it is off the roster. One that is returns with no invitation.
+    `member` says that it is known as one even if it is off the roster, and so needs no invitation.
     The work does not grow with the roster, so this may run at every block.
     """
-    found, member = list(own), member or _founded(folder)
+    found = list(own)
     leased, roster, role = ledger.leased(), ledger.roster, folder.config.role
     node = roster.nodes.get(folder.key.id)
     standing = node.standing if node else verdict and verdict.standing
@@ -163,7 +163,7 @@ def assess_network(
     if isinstance(ledger, Follower) and ledger.rest.resting:
         return []
     if not ledger.leased():
-        return [_unleased(folder, ledger, contact, member or _founded(folder))]
+        return [_unleased(folder, ledger, contact, member)]
     return list(_service(folder, ledger.roster, spare_seats))
 
 
@@ -222,7 +222,8 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
     waking = isinstance(ledger, Follower) and ledger.rest.waking
     if waking or contact.waited < ledger.roster.parameters.lease_seconds / 2:
         # Only a listed relay gets a lease, so one that the ledger won't list would catch up for ever.
-        if folder.config.role == "relay" and not (member or folder.key.id in ledger.roster.nodes):
+        known = member or folder.key.id in ledger.roster.nodes
+        if folder.config.role == "relay" and not (known or _founded(folder)):
             return Problem(
                 Cause.CATCHING_UP,
                 f"Catching up with the ledger, and asking to be listed. {_IF_NEW} if it has no invitation, "
@@ -254,17 +255,18 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 
 
-def _place(folder: Folder, roster: Roster, verdict: Verdict | None, member: bool) -> Iterator[Problem]:
+def _place(
+    folder: Folder, roster: Roster, verdict: Verdict | None, member: bool = False
+) -> Iterator[Problem]:
     """What keeps a host or relay from its place on the roster."""
     config, node = folder.config, roster.nodes.get(folder.key.id)
     if node and node.standing is Standing.SUSPENDED:
         text, since = _reason(Standing.SUSPENDED, verdict)
         remedy = "Leave it running: it is challenged again by itself, and serves once it has passed."
         yield Problem(Cause.SUSPENDED, text, remedy, since=since)
-    needs_invitation = not member and (
-        config.role == "relay" or (config.role == "host" and roster.invited_only)
-    )
-    if needs_invitation and not (folder.invitation or (node and node.member)):
+    invited_only = config.role == "relay" or (config.role == "host" and roster.invited_only)
+    needs_invitation = invited_only and not member
+    if needs_invitation and not (folder.invitation or (node and node.member) or _founded(folder)):
         yield Problem(
             Cause.UNINVITED,
             f"It needs an invitation, if it has had none: this network takes only invited {config.role}s.",

@@ -83,12 +83,12 @@ def _page(
 ) -> web.Response:
     role = folder.config.role
     stopped = any(problem.stops(role) for problem in problems)
-    state = "<p><b>Not ready.</b>" if stopped else f"<section><h2>{escape(all_well)}</h2></section>"
+    state = "<p><b>It is not ready.</b>" if stopped else f"<section><h2>{escape(all_well)}</h2></section>"
     page = _PAGE.format(
         role=role,
         style=_STYLE,
         script=_SCRIPT,
-        condition=state + "".join(_section(problem, role) for problem in problems),
+        condition="".join(_section(problem, role) for problem in problems) + state,
         button=button and _BUTTON.format(button, button.capitalize()),
         details="".join(f"<p>{escape(line)}" for line in details),
         id=folder.key.id.hex(),

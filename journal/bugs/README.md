@@ -14,7 +14,6 @@ for another bug.
 - [After a switch, a new node starts as the old release](new_node_starts_as_the_old_release.md)
 - [One slow downlink has a shared system prompt refused](one-slow-host-has-a-shared-prompt-refused.md)
 - [Four known delays also show on real processes](known_delays.md)
-- [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)
 - [A starting node spoils `upgrade`'s trial, and a self-test is silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Some tests pass by their seeds, or ask less than they did](tests-that-pass-by-their-seeds.md)
 - [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
@@ -39,7 +38,6 @@ for another bug.
 - [A juror whose five doors were all down was still counted](a-juror-behind-five-dead-doors.md)
 - [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [Seven gaps in the fixes to the sides](seven-gaps-in-the-fixes-to-the-sides.md)
-- [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [Some damaged PDFs were read as other text](damaged-pdfs-are-read-as-other-text.md)
 - [Where every honest answer misfits, only a cheat's completes](only-a-cheats-answer-fits.md)
 - [A club's gateway never found entries that had moved](gateway_is_stranded_when_its_entries_move.md)
@@ -121,6 +119,8 @@ for another bug.
 
 ## Fixed
 
+- [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)
+- [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [A dropped share makes its host late](a-dropped-share-makes-its-host-late.md)
 - [Conversations that began alike uploaded their histories at every turn](branches-upload-their-histories.md)
 - [A misnamed optional key was dropped in silence](misnamed_optional_key_is_silently_dropped.md)

@@ -67,7 +67,7 @@ export function openEditor(turn) {
     const value = turn.edit ?? turn.question;
     const text = Object.assign(make("textarea"), { value, spellcheck: false, autocomplete: "off", ariaLabel: "Edited message" });
     const cancel = Object.assign(make("button", "", "Cancel"), { type: "reset" });
-    const note = make("span", "note", "Sending replaces this turn and all after it.");
+    const note = make("span", "note", "Sending replaces this turn and all after it. Until then, hosts get its earlier words.");
     sendOnEnter(text);
     element.prepend(make("form", "editor", text, note, cancel, make("button", "primary", "Send")));
   }

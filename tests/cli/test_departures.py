@@ -18,6 +18,7 @@ from tests.ledger.book_rig import Rig, key
 from tests.ledger.test_draws import is_quorum
 from tests.ledger.test_epochs import votes
 from tests.ledger.test_seating import bring
+from tests.ledger.test_slow_disks import slow_down
 from tests.overlay.rig import town
 
 STUCK = [{"cause": "cannot_vote", "text": "Its disk is full."}]
@@ -96,10 +97,10 @@ def test_silent_relays_count_as_down_unless_the_ledger_misses_no_seat(monkeypatc
     assert bool(departures.halt_without(roster, {key("r1").id}, down, expelled=True)) == halts
 
 
-def refusal_behind_entries(monkeypatch, relays, lost, how, seconds):
+def refusal_behind_entries(monkeypatch, relays, lost, how, seconds, phase=0):
     """Of a vote to expel the fourth of a simulated network's relays. Only the first two may be dialled."""
     network = town(relays=relays)
-    network.world.run(30)
+    network.world.run(30 + phase)
     ledger, asker = network.gateway.ledger, network.world.machine("10.9.9.9")
     nodes = list(ledger.roster.relays())
     entries = {node.id: node.address for node in nodes[:2]}
@@ -114,12 +115,15 @@ def refusal_behind_entries(monkeypatch, relays, lost, how, seconds):
 
     if how == "fill its disk":
         network.relays[nodes[lost].id].ledger.obstacle = lambda: "Its disk is full."
+    elif how == "hang its disk":
+        slow_down(network.machines[nodes[lost].id], 3600)
     elif how:
         getattr(network.machines[nodes[lost].id], how)()
     network.world.run(seconds)
     monkeypatch.setattr(departures, "ask_relays", ask_relays)
     spare = AsyncMock(side_effect=network.relays[nodes[0].id].ledger.spare_seats)
-    visitor = Mock(ledger=ledger, permitted=lambda _: entries, spare_seats=spare)
+    wait = AsyncMock(side_effect=network.world.run_until)
+    visitor = Mock(ledger=ledger, permitted=lambda _: entries, spare_seats=spare, wait=wait)
     try:
         asyncio.run(_check_expulsion(Expel(nodes[3].operator), visitor))
     except SetupError as error:
@@ -134,6 +138,14 @@ def refusal_behind_entries(monkeypatch, relays, lost, how, seconds):
 )
 def test_behind_entries_expel_does_not_count_on_a_relay_that_has_just_frozen(monkeypatch, lost, how, seconds):
     refusal = refusal_behind_entries(monkeypatch, 4, lost, how, seconds)
+    assert "could halt" in refusal and "(the lost one)" in refusal
+
+
+@pytest.mark.real
+@pytest.mark.parametrize("lost", [1, 2], ids=["an entry", "another"])
+@pytest.mark.parametrize("phase", range(6))
+def test_expel_does_not_count_on_a_relay_whose_disk_hung_just_before(monkeypatch, lost, phase):
+    refusal = refusal_behind_entries(monkeypatch, 4, lost, "hang its disk", 0, phase)
     assert "could halt" in refusal and "(the lost one)" in refusal
 
 

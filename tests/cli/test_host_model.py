@@ -45,7 +45,6 @@ def test_the_only_model_is_the_networks_and_not_an_old_join_files():
     assert asyncio.run(_find_model("", visitor)) == STANDIN_SMALL
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_host_starts_though_its_saved_model_has_been_replaced(tmp_path, monkeypatch):
     roster = SimpleNamespace(models={STANDIN_SMALL.name: STANDIN_SMALL})
     visitor = SimpleNamespace(ledger=SimpleNamespace(roster=roster), catch_up=AsyncMock())
@@ -133,3 +132,43 @@ def test_a_member_serves_the_model_that_replaces_its_own(tmp_path):
         told = person.run("status", "--dir", pinned.dir, status=1)
         assert "--model standin-small" in told and "invite more" not in told
         assert f"Its operator is {Folder(Path(pinned.dir)).operator.id.hex()[:8]}." in told
+
+
+def test_members_come_back_that_missed_a_change_of_model_or_whose_command_names_the_old_one(tmp_path):
+    quick = "--set", "block_seconds=0.5", "--set", "epoch_seconds=4"
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 8, *quick) as net, ExitStack() as running:
+        person, (resting, named, *others) = Person(tmp_path, net), net.hosts
+        folders = [Folder(Path(host.dir)) for host in (resting, named)]
+
+        def vote(*words):
+            nodes = [*net.relays, *net.hosts]
+            assert any("carried" in person.run("network", *words, "--dir", node.dir) for node in nodes)
+
+        def start(host, *words):
+            net.kill(host)
+            log = running.enter_context((Path(host.dir) / "log").open("a"))
+            running.callback(
+                running.enter_context(person.start("host", "--dir", host.dir, *words, log=log)).kill
+            )
+
+        def serves(host):
+            return Folder(Path(host.dir)).config.model == STANDIN_SMALL.name and host.status()["ready"]
+
+        def saved_the_vote():
+            return STANDIN.name not in checkpoints.read(folders[0].genesis, folders[0].checkpoint)[1].models
+
+        for host in others:
+            start(host)
+        start(named, "--model", STANDIN.name)
+        person.run("pause", "--dir", resting.dir)
+        vote("add-model", STANDIN_SMALL.name)
+        vote("retire-model", STANDIN.name)
+        wait_for(lambda: all(map(serves, [named, *others])), 90, "the hosts to serve the new model")
+        wait_for(saved_the_vote, 120, "the resting host to save the roster")
+
+        start(named, "--model", STANDIN.name)
+        start(resting)
+        wait_for(lambda: resting.status()["at_rest"] and resting.status()["leased"], 60, "a witness")
+        person.run("resume", "--dir", resting.dir)
+        wait_for(lambda: serves(resting) and serves(named), 90, "both to serve the new model")
+        assert f"has no model {STANDIN.name}" in (folders[1].path / "log").read_text()

@@ -8,9 +8,13 @@ import sys
 import pytest
 
 from hearthnet import RELEASE
+from hearthnet.cli import setup
+from hearthnet.cli.main import parser_for
 from hearthnet.node import programs
-from hearthnet.node.config import make_config
+from hearthnet.node.config import GatewayConfig, make_config
 from hearthnet.node.folder import Folder
+from hearthnet.node.joining import JoinFile
+from tests.ledger.book_rig import Rig
 from tests.ledger.test_switch import LATER
 
 pytestmark = pytest.mark.real
@@ -81,9 +85,25 @@ def test_the_release_that_the_network_runs_can_name_itself(home, switched):
     assert (RELEASE in programs.named(Folder(home / "gateway"))) == switched
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_new_node_beside_one_that_has_switched_runs_its_release(home):
     shutil.rmtree(home / "gateway")
     install(home / "host", 'echo "new: $*"')
     line = f"gateway --join {home / 'mine.json'}"
     assert typed(home, line).stdout == f"new: {line}\n"
+
+
+@pytest.mark.parametrize("same", [True, False], ids=["its network", "another"])
+def test_a_new_node_follows_only_a_node_of_its_own_network(home, monkeypatch, same):
+    link, host = JoinFile.of(genesis := Rig().genesis).link(), Folder(home / "host")
+    host.network_path.write_text(genesis.network().hex() if same else "00" * 32)
+    shutil.rmtree(home / "gateway")
+    install(host.path, 'echo "new"')
+    monkeypatch.setenv("HEARTHNET_HOME", str(home))
+    handed_over = []
+    monkeypatch.setattr(programs, "hand_over", lambda folder, _: handed_over.append(folder.path))
+    monkeypatch.setattr(programs, "RELEASE", LATER)  # As in the program that it is handed to.
+    words = ["gateway", "--join", link]
+    folder, _ = setup.prepare(parser_for(words).parse_args(words), GatewayConfig)
+    assert handed_over == [host.path] * same
+    inherited = (LATER, programs.named(host)) if same else ("", {})
+    assert (programs.switched_to(folder), programs.named(folder)) == inherited

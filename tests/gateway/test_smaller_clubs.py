@@ -1,9 +1,7 @@
 """A club that has lost a member for good."""
 
-import pytest
-
 from hearthnet.gateway.outcome import Completion
-from hearthnet.ledger.state.transactions import Decree, Expel, encode_transaction
+from hearthnet.ledger.state.transactions import Decree, Expel, Shrink, encode_transaction
 from tests.gateway.rig import ending_of, tool_request
 from tests.overlay.clubs import WatchedClub
 
@@ -15,7 +13,6 @@ def carry(club, order):
     club.world.run(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An expulsion leaves the peak at seven")
 def test_six_who_have_expelled_a_seventh_keep_tool_calls_with_one_off_or_are_told_how_to():
     club = WatchedClub(people=7, relays=4)
     *_, off, expelled = club.hosts
@@ -23,4 +20,6 @@ def test_six_who_have_expelled_a_seventh_keep_tool_calls_with_one_off_or_are_tol
     club.lose(off)
     club.world.run(20)
     ending = ending_of(club, club.ask(tool_request()))
-    assert isinstance(ending, Completion) or "shrink" in ending.message
+    assert isinstance(ending, Completion) or "shrink --hosts 6" in ending.message
+    carry(club, Shrink(0, 6))
+    assert isinstance(ending_of(club, club.ask(tool_request())), Completion)

@@ -128,7 +128,6 @@ def test_the_command_covers_a_host_beside_a_hidden_gateway_and_names_what_it_lea
     assert f"{folders[2].path} is left out" in capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_node_that_starts_during_a_commands_trial_leaves_its_copy_alone(tmp_path, monkeypatch):
     (folder := Folder(tmp_path)).write_config(make_config({"role": "gateway"}, "a test"))
     kept = []

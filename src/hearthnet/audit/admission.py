@@ -52,8 +52,10 @@ class Admission:
         ledger.watch(self._on_advance)
 
     def _pending(self) -> Node | None:
-        host = self._ledger.roster.nodes.get(self._key.id)
-        return host if host and on_trial(host) and host.model == self._engine.model.name else None
+        """An answer from another model of the same name would convict it."""
+        roster, own = self._ledger.roster, self._engine.model
+        host, listed = roster.nodes.get(self._key.id), roster.models.get(own.name, own)
+        return host if host and on_trial(host) and host.model == own.name and listed == own else None
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._round and (not self._pending() or self._is_stale(self._round)):

@@ -3,11 +3,14 @@
 import asyncio
 from collections import Counter
 from collections.abc import Mapping, Set
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
 
+from hearthnet.cli.terminal import note
 from hearthnet.ledger import seating
+from hearthnet.ledger.consensus.pulse import STUCK_SECONDS, beat_seconds
 from hearthnet.ledger.roster import Roster
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
@@ -16,6 +19,7 @@ from hearthnet.node.needs import census, worsening
 from hearthnet.node.visit import Visit
 from hearthnet.relay.canvass import canvassed
 from hearthnet.relay.checkup import ask_relays
+from hearthnet.relay.ledger_process import PING_SECONDS
 from hearthnet.relay.reach import Report, Voters, WantReport, WantVoters
 
 
@@ -34,7 +38,24 @@ class Harm(NamedTuple):
 async def harm_without(visitor: Visit, nodes: Set[bytes], expelled: bool) -> Harm:
     roster = visitor.ledger.roster
     down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
+    if not halt_without(roster, nodes, down, expelled) and _needs_all(roster, nodes, down, expelled):
+        seconds = notice_seconds(roster)
+        note(f"No relay would be spare, so this waits {seconds:.0f} s for them to test their disks.")
+        await visitor.wait(lambda: False, seconds)
+        down = await relays_down(visitor)
     return Harm(halt_without(roster, nodes, down, expelled), lack_without(roster, nodes, down))
+
+
+def notice_seconds(roster: Roster) -> float:
+    """How long a relay can take to say that its disk has hung: a write, a late heartbeat, and a ping."""
+    tested = roster.parameters.block_seconds + 1.1 * beat_seconds(len(roster.relay_numbers))
+    return tested + STUCK_SECONDS + PING_SECONDS
+
+
+def _needs_all(roster: Roster, nodes: Set[bytes], down: Set[bytes], expelled: bool) -> bool:
+    """Whether the loss of the relay with the most seats could halt the ledger too."""
+    others = (relay for relay, _ in roster.epoch.votes().most_common() if relay not in nodes | down)
+    return bool(halt_without(roster, nodes, {*down, *islice(others, 1)}, expelled))
 
 
 async def relays_down(visitor: Visit) -> set[bytes]:

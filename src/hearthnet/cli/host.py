@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from functools import partial
 
 from hearthnet.cli import options, setup
-from hearthnet.host.service import HostService, engine_settings
+from hearthnet.host.service import HostService, engine_settings, placeholder
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.roster import Roster
 from hearthnet.models.catalog import check_fit
@@ -34,9 +34,14 @@ def run(args: argparse.Namespace) -> int:
 def check_start(
     folder: Folder, config: HostConfig, args: argparse.Namespace, may_wait: bool = False
 ) -> Model:
-    """If it `may_wait`, it sits out the halt of a network that has no model."""
+    """If it `may_wait`, it outlasts the retirement of its model, and the halt of a network that has none."""
     options.route_downloads(folder)
-    model = visit(folder, partial(_find_model, config.model, may_wait=may_wait))
+    untried = folder.invitation and not exists(folder.store_path)  # A card may have saved any name.
+    saved = getattr(Folder(folder.path).config, "model", "") if may_wait and not untried else ""
+    model = visit(folder, partial(_find_model, config.model, may_wait=may_wait, saved=saved))
+    if config.model not in ("", model.name):
+        log.warning("The network has no model %s, so this host keeps to %s.", config.model, model.name)
+        folder.change_config(model=model.name)
     folder.infer_config(model=model.name)
     if setup.is_joining(folder, args):
         with reporting(EngineError):
@@ -44,7 +49,8 @@ def check_start(
     return model
 
 
-async def _find_model(name: str, visitor: Visit, may_wait: bool = False) -> Model:
+async def _find_model(name: str, visitor: Visit, may_wait: bool = False, saved: str = "") -> Model:
+    """A name that isn't listed gives way to the `saved` one, since a service's command outlives its model."""
     roster = visitor.ledger.roster
     if not name:
         earlier = list(roster.models)
@@ -60,11 +66,13 @@ async def _find_model(name: str, visitor: Visit, may_wait: bool = False) -> Mode
             if may_wait and not roster.models and exists(visitor.folder.store_path):
                 log.warning("%s\nThe network has no model, so this host only waits, as a witness.", error)
                 roster = await _bear_witness(visitor.folder)
-            elif name not in roster.models:
+            elif name not in roster.models and not saved:
                 known = ", ".join(roster.models) or "none"
                 raise SetupError(
                     f"{error}\nThis host knows no model {name}. For --model it knows: {known}"
                 ) from error
+    if saved and name not in roster.models:
+        return roster.models.get(saved) or placeholder(saved)
     if not roster.models:
         raise SetupError("this network has no model; start the host again once its founders have added one")
     if name not in roster.models:

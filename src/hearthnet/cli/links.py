@@ -89,6 +89,17 @@ def relays_in(source: str, folder: Folder) -> dict[bytes, str]:
     return folder.permitted({relay.id: relay.address for relay in roster.relays()})
 
 
+def network_of(source: str, folder: Folder) -> bytes | None:
+    """The one that `--join` names, without dialling a relay. None if this release can't read that."""
+    if os.path.exists(source) and not os.path.isfile(source):  # A pipe can be read only once.
+        return None
+    with contextlib.suppress(SetupError):
+        if (text := read_source(source, folder.download_proxy)).startswith(_PREFIX):
+            return unpack_link(text.removeprefix(_PREFIX), _Link).network
+        return parse_join_file(text, source).genesis.network()
+    return None
+
+
 def read_offer(source: str, folder: Folder) -> Offer:
     """Fetch and check what `--join` names. `folder` says how to connect.
 

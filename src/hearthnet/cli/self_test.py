@@ -9,6 +9,7 @@ from hearthnet.models.engine import EngineError
 from hearthnet.models.settings import EngineSettings
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.folder import Folder
+from hearthnet.node.logs import start_logging
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -23,6 +24,7 @@ def run(args: argparse.Namespace) -> int:
     model = options.model(args.model)
     if model.engine != llama.ENGINE:
         raise SetupError(f"{model.name} is exact on every machine, so it has no self-test; name a real model")
+    start_logging("info")
     options.route_downloads(Folder(options.home() / "host"))
     settings = EngineSettings(
         weights=args.weights,

@@ -26,6 +26,7 @@ from hearthnet.models.engine import Engine, EngineError
 from hearthnet.models.judging import Engines
 from hearthnet.models.loader import Loader
 from hearthnet.models.settings import EngineSettings
+from hearthnet.models.standin import STANDIN
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.node.access import OWNERS_BUTTON, error_reply
@@ -59,6 +60,11 @@ def engine_settings(config: HostConfig, mapped: bool = False) -> EngineSettings:
         low_priority=config.low_priority,
         mapped=mapped,
     )
+
+
+def placeholder(name: str) -> Model:
+    """For a host whose model the roster lacks. It then only judges and bears witness, and loads none."""
+    return msgspec.structs.replace(STANDIN, name=name)
 
 
 class HostService(ListedService):
@@ -142,7 +148,11 @@ class HostService(ListedService):
         So that has passed its self-test, within the owner's limits. The setting `weights` may not cover it.
         """
         ledger = self._host.ledger
-        if self.stopping or self._config.weights or len(ledger.roster.models) != 1 or not ledger.leased():
+        if self.stopping or not ledger.leased():
+            return False
+        if self._model_replaced() and self._model == placeholder(self._model.name):
+            return not self._rests.off  # Its model is listed after all.
+        if self._config.weights or len(ledger.roster.models) != 1:
             return False
         (model,) = ledger.roster.models.values()
         if model.name == self._model.name or not self._engines.get(model):

@@ -13,6 +13,7 @@ Invariants:
 """
 
 from collections.abc import Callable, Iterable
+from itertools import count
 
 from hearthnet.ledger.jury import (
     bench,
@@ -169,7 +170,13 @@ def lack_of_readers(
 
     def refused(need: str) -> str:
         cause = f"Tool calls and other held answers of {host.model} need {need}. Plain answers go on."
-        return f"{cause} {_way_back(roster)}" if faded else cause
+        if faded:
+            return f"{cause} {_way_back(roster)}"
+        # Members who were expelled stay in the peak. The size must not vary with who is off.
+        if (fewer := colluders_among(roster.members)) < colluders:
+            size = next(size for size in count(roster.members) if colluders_among(size + 1) > fewer)
+            return f"{cause} {_way_back(roster, size)}"
+        return cause
 
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):
@@ -220,9 +227,9 @@ def _is_held_up(roster: Roster, model: str, stale: bool) -> bool:
     return model in (roster.awaited.models if stale else roster.awaited.refused)
 
 
-def _way_back(roster: Roster) -> str:
+def _way_back(roster: Roster, size: int = 0) -> str:
     """How a network that has shrunk stops allowing for the colluders of a larger one."""
-    size = roster.peak if roster.present >= least_of(roster, roster.peak) else roster.present
+    size = size or (roster.peak if roster.present >= least_of(roster, roster.peak) else roster.present)
     return (
         f"The network once had {roster.highest} member hosts. If the missing are gone for good, its founders "
         f"can vote: hearthnet network shrink --hosts {size}"

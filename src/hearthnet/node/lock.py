@@ -69,6 +69,13 @@ def editing(path: Path) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def holding(path: Path) -> Iterator[bool]:
+    """Whether this block has the file's lock, which is not waited for."""
+    with path.open("ab") as file:
+        yield _lock_within(file.fileno(), 0)
+
+
 def _is_dead(pid: int | None) -> bool:
     try:
         if pid and sys.platform != "win32":  # There, this call would interrupt the process.

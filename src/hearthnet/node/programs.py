@@ -26,7 +26,7 @@ from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_json, read_text, write_file, write_json, write_key
 from hearthnet.node.folder import Folder
-from hearthnet.node.lock import editing
+from hearthnet.node.lock import editing, holding
 from hearthnet.node.system import is_anothers
 from hearthnet.releases import is_later, is_release
 
@@ -36,6 +36,8 @@ _POLL_SECONDS = 0.1
 # How much of the end of a program's output is read.
 _OUTPUT_BYTES = 1000
 _COPY = "rehearsal-"
+# Locked while its copy is in use. The program that is tried takes the copy's own lock.
+_IN_USE = ".trial"
 _SECRETS = ("*.key", "invitation", "secrets")
 # Names the release that this process was started as. If it is an earlier one, its program was overwritten.
 _STARTED_AS = "HEARTHNET_STARTED_AS"
@@ -53,6 +55,15 @@ def named(folder: Folder) -> dict[str, str]:
 def name(folder: Folder, release: str, program: str) -> None:
     with editing(folder.programs_path):
         write_json(folder.programs_path, named(folder) | {release: program}, secret=True)
+
+
+def inherit(folder: Folder, other: Folder) -> None:
+    """Give a new node what its owner has named for another in the same network, and that one's release."""
+    for release, program in named(other).items():
+        if release not in named(folder):
+            name(folder, release, program)
+    if not is_later(release := switched_to(other), RELEASE):  # Or it runs on to learn that for itself.
+        note_switch(folder, release)
 
 
 def switched_to(folder: Folder) -> str:
@@ -95,7 +106,7 @@ def hand_over(folder: Folder, words: Sequence[str], told: Mapping[str, str] = {}
 async def rehearse(folder: Folder, program: str, words: Sequence[str] = ()) -> str:
     """The program's release. Raises SetupError unless it starts on a copy, and takes this command line."""
     try:
-        with tempfile.TemporaryDirectory(prefix=_COPY, dir=folder.path) as copy:
+        with tempfile.TemporaryDirectory(prefix=_COPY, dir=folder.path) as copy, holding(Path(copy, _IN_USE)):
             await asyncio.to_thread(_copy, folder, Folder(Path(copy)))
             release = await _run(program, TRIAL_SECONDS, "copy", copy, *words)
     except (OSError, StoreError) as error:
@@ -116,7 +127,9 @@ def remove_copies(folder: Folder) -> None:
     """Those that a kill has left."""
     for copy in folder.path.glob(f"{_COPY}{'[a-z0-9_]' * 8}"):  # As `tempfile` names them.
         if os.path.isfile(Folder(copy).config_path):
-            shutil.rmtree(copy, ignore_errors=True)
+            with suppress(OSError), holding(copy / _IN_USE) as unused:
+                if unused:
+                    shutil.rmtree(copy, ignore_errors=True)
 
 
 def _copy(folder: Folder, copy: Folder) -> None:

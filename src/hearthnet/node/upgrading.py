@@ -101,7 +101,7 @@ class Upgrading:
 
     @property
     def prepared(self) -> str | None:
-        """A member whose model is retired goes on judging, but no program could start it again."""
+        """A member whose model is retired goes on judging, but no trial can test its next one."""
         roster, model = self._ledger.roster, getattr(self._folder.config, "model", "")
         if not is_later(roster.upgrade.voted, RELEASE):
             return roster.upgrade.voted

@@ -178,6 +178,14 @@ def test_the_self_test_ends_with_its_host(model, weights, stuck):
         assert closes(pipe)
 
 
+def test_a_long_self_test_tells_the_log_that_it_goes_on(model, weights, stuck, caplog, monkeypatch):
+    monkeypatch.setattr("hearthnet.models.llama.self_test.NEWS_SECONDS", 0)
+    caplog.set_level("INFO", "hearthnet")
+    with pytest.raises(Interrupted), interrupted_when(lambda: len(caplog.messages) > 2):
+        run_apart(model, weights, EngineSettings(threads=1, memory_gb=0.3))
+    assert model.name in caplog.messages[0] and "still running" in caplog.messages[-1]
+
+
 def test_a_self_test_can_be_broken_off(model, weights, stuck):
     with ThreadPoolExecutor() as pool:
         begun = pool.submit(stuck.open, "rb")

@@ -21,6 +21,8 @@ from hearthnet.net.store import Store
 BEATS_A_SECOND = 5
 SHORTEST_BEAT_SECONDS = 5.0
 LONGEST_BEAT_SECONDS = 60.0
+# Each one tests the disk, which is stuck if that takes longer than this.
+STUCK_SECONDS = SHORTEST_BEAT_SECONDS / 2
 # A heartbeat outlasts the loss of the next.
 BEATS_VALID = 2.5
 # Timeouts and the voters' tolerance cover this much delay between seats as they are.
@@ -39,6 +41,10 @@ TRIAL_BEAT_SECONDS = 1.0
 
 assert MAX_SKEW_MS > 2 * CLOCK_TOLERANCE_MS  # Every right clock is heeded.
 assert TRIAL_BEAT_SECONDS < SHORTEST_BEAT_SECONDS <= LONGEST_BEAT_SECONDS
+
+
+def beat_seconds(peers: int) -> float:
+    return min(max(SHORTEST_BEAT_SECONDS, peers / BEATS_A_SECOND), LONGEST_BEAT_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -77,8 +83,7 @@ class Pulse:
 
     def interval(self, relay: bytes) -> float:
         chain = self._chain
-        peers = len(chain.seat_of if relay in chain.seat_of else chain.roster.relay_numbers)
-        return min(max(SHORTEST_BEAT_SECONDS, peers / BEATS_A_SECOND), LONGEST_BEAT_SECONDS)
+        return beat_seconds(len(chain.seat_of if relay in chain.seat_of else chain.roster.relay_numbers))
 
     def beats(self, wait: float = 0.0) -> dict[bytes, Heartbeat]:
         """Our next heartbeat to each seat. This also tests the disk, and forgets relays that have left."""
@@ -231,7 +236,7 @@ class Pulse:
         if self._probed is None:
             return False
         clock = self._runtime.clock  # A write that waited through our own pause says nothing of the disk.
-        return clock.now() - max(self._probed, clock.woke) > SHORTEST_BEAT_SECONDS / 2
+        return clock.now() - max(self._probed, clock.woke) > STUCK_SECONDS
 
     def obstacle(self) -> str | None:
         """Why this relay can't vote, if it can't."""

@@ -1,5 +1,6 @@
 """What a host checks before it joins, so that a wrong file or a faulty machine is told, not convicted."""
 
+import logging
 import os
 import signal
 import subprocess
@@ -29,11 +30,15 @@ from hearthnet.models.settings import EngineSettings, Lend
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec
 
+log = logging.getLogger(__name__)
+
 SAMPLES = Codec[Answer](Answer)
 # The share of the mean spread's tolerance that a machine may use. Jurors' probes vary around its result.
 HEADROOM = 0.8
 _STREAMS, _SCORED = 16, 4
 _READING_SECONDS = 0.7
+# How often the log tells of a self-test that goes on.
+NEWS_SECONDS = 60.0
 _PLAIN_BUILD = (
     "build llama.cpp for any CPU: CMAKE_ARGS=-DGGML_NATIVE=OFF pip install --force-reinstall --no-deps "
     f"--no-cache-dir llama-cpp-python=={llama_cpp.__version__}"
@@ -88,9 +93,10 @@ def run_apart(model: Model, path: Path, settings: EngineSettings) -> Report:
         )
         ending.enter_context(child)
         ending.callback(child.kill)
-        output, log = _converse(child, msgpack.encode((model, settings)))
+        log.info("Testing %s on this machine. A large model can take ten minutes.", model.name)
+        output, errors = _converse(child, msgpack.encode((model, settings)))
     if child.returncode:
-        raise EngineError(_death(model, child.returncode, log.decode(errors="replace")))
+        raise EngineError(_death(model, child.returncode, errors.decode(errors="replace")))
     result: Report | str = _RESULT.decode(output)
     if isinstance(result, str):
         raise EngineError(result)
@@ -103,10 +109,14 @@ def _converse(child: subprocess.Popen[bytes], task: bytes) -> tuple[bytes, bytes
     assert pipe
     with suppress(BrokenPipeError), pipe:
         pipe.write(task)
+    began = told = monotonic()
     while True:
         stop_if_unwanted()
         with suppress(subprocess.TimeoutExpired):
             return child.communicate(timeout=LOOK_SECONDS)
+        if monotonic() - told >= NEWS_SECONDS:
+            told = monotonic()
+            log.info("The self-test is still running, after %.0f s.", told - began)
 
 
 def _end_with_parent(lifeline: int) -> None:
@@ -115,9 +125,9 @@ def _end_with_parent(lifeline: int) -> None:
     os._exit(1)
 
 
-def _death(model: Model, status: int, log: str) -> str:
+def _death(model: Model, status: int, errors: str) -> str:
     cause = signal.strsignal(-status) if status < 0 else f"exit status {status}"
-    last_words = "".join(f" It said: {line!r}." for line in log.strip().splitlines()[-1:])
+    last_words = "".join(f" It said: {line!r}." for line in errors.strip().splitlines()[-1:])
     remedy = _REMEDIES.get(-status, f"If it has a GPU, try gpu_layers = 0. Otherwise {_PLAIN_BUILD}")
     return f"llama.cpp died in the self-test of {model.name} ({cause}).{last_words} {remedy}"
 

@@ -3,6 +3,8 @@
 It makes a second build, whose handshake, messages, transcripts and store all differ. A tenth of the nodes
 install that late, a host and a gateway are off from before the vote, and others are killed in the switch.
 Every node that stops is started again with its old command. It exits with 1 if a check fails.
+
+To rehearse a real upgrade, run this file with the old release's Python, and give the new one's `--program`.
 """
 
 import argparse
@@ -13,6 +15,7 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -59,6 +62,7 @@ def later_build(folder: Path, edits: dict[str, tuple[str, str]] = EDITS) -> Path
 class Run:
     def __init__(self, net: Devnet, program: Path, seed: int, started: ExitStack) -> None:
         self.net, self.program, self.random, self.started = net, program, random.Random(seed), started
+        self.release = subprocess.check_output([program, "--version"], text=True).split()[-1]
         self.queries: list[dict] = []
         self.lists: set[str] = set()
         """Every list of verdicts that any node has shown."""
@@ -196,7 +200,9 @@ class Run:
 
         stop, voters = asyncio.Event(), [*relays, *hosts][: (len(net.relays) + len(net.hosts)) // 2 + 1]
         load = asyncio.create_task(self.load(gateways, stop))
-        await asyncio.gather(*(self.command("network", "upgrade", LATER, "--dir", it.dir) for it in voters))
+        await asyncio.gather(
+            *(self.command("network", "upgrade", self.release, "--dir", it.dir) for it in voters)
+        )
         self.say(f"{len(voters)} founders have voted")
         await self.until(relays, lambda it: it.get("upgrade", {}).get("switched"), "it has switched", any)
         switched, before = time.monotonic(), len(await self.verdicts(relays[0]))
@@ -205,12 +211,12 @@ class Run:
             self.restart(node)
 
         def is_back(status: dict) -> bool:
-            return status["release"] == LATER and status["ready"]
+            return status["release"] == self.release and status["ready"]
 
         await self.until([*relays, *hosts, *gateways], is_back, "all that were ready are back")
         back = time.monotonic() - switched
         await self.until(absent, is_back, "those that were off have switched by themselves")
-        await self.until(late, lambda it: LATER in it["progress"], "the late say what to install")
+        await self.until(late, lambda it: self.release in it["progress"], "the late say what to install")
         await self.install(late)
         await self.until(late, is_back, "the late have caught up")
         await asyncio.sleep(10)
@@ -260,13 +266,14 @@ def main() -> int:
     parser.add_argument("--quick", action="store_true", help="21 nodes")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--dir", type=Path, help="keep the folders and logs here")
+    parser.add_argument("--program", type=Path, help="a later release's `hearthnet`, for the second build")
     args = parser.parse_args()
     relays, hosts, gateways, cheats, few = (6, 12, 3, 2, 1) if args.quick else (30, 60, 10, 3, 3)
     with ExitStack() as stack:
         root = args.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         options = f"--relays {relays} --hosts {hosts} --gateways {gateways} --cheat swap={cheats}"
         options += f" --seed {args.seed} --set epoch_seconds={20 if args.quick else 60}"
-        program = later_build(root.absolute() / "later")
+        program = args.program or later_build(root.absolute() / "later")
         net = stack.enter_context(Devnet(root / "net", *options.split()))
         figures = asyncio.run(Run(net, program, args.seed, stack).play(few))
     print(json.dumps(figures, indent=2))

@@ -1,14 +1,19 @@
 """A mistyped argument gets a message, and no traceback."""
 
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from hearthnet.cli import options
 from hearthnet.cli.main import main, parser_for
 from hearthnet.node.errors import SetupError
+from tests.cli.person import Person
+from tests.devnet import Devnet
 
 HUGE = 10**23
+SEED, DRAWS = 1, 2
 
 
 def test_upgrade_names_a_folder_that_is_missing(tmp_path, capsys):
@@ -28,3 +33,15 @@ def test_a_count_that_no_message_could_hold_is_refused(line, capsys):
 def test_a_parameter_that_no_genesis_could_hold_is_refused(value):
     with pytest.raises(SetupError, match="founder_quota"):
         options.parameters([("founder_quota", value)])
+
+
+@pytest.mark.real
+def test_no_odd_argument_of_any_command_ends_in_a_traceback(tmp_path):
+    options = "--relays", 4, "--hosts", 5, "--set", "block_seconds=0.25"
+    with Devnet(tmp_path / "net", *options) as net:
+        (net.folder / "card").write_text(Person(tmp_path / "newcomer", net).run("card", "host"))
+        words = [sys.executable, "-m", "tests.cli.odd_arguments", net.folder, tmp_path / "lines", SEED, DRAWS]
+        done = subprocess.run(
+            [*map(str, words)], capture_output=True, text=True, cwd=Path(__file__).parents[2]
+        )
+    assert (done.returncode, done.stdout + done.stderr) == (0, ""), done.stdout + done.stderr

@@ -222,7 +222,7 @@ def _serving_urls(given: list[str], nodes: tuple[ListedNode, ...]) -> list[str]:
 
 def _above_zero(kind: type[float]) -> Callable[[str], float]:
     def number_above_zero(text: str) -> float:
-        if not 0 < kind(text) < math.inf:
+        if not 0 < kind(text) < 2**63:
             raise ValueError
         return kind(text)
 

@@ -115,10 +115,17 @@ def main(argv: Sequence[str] | None = None) -> int:
         print(f"hearthnet: {error}; run this as the user who owns the node's folder", file=sys.stderr)
         return 1
     except OSError as error:
-        if error.errno not in _NO_ROOM:
+        if error.errno in _NO_ROOM:
+            _discard_output()
+        elif not error.filename:
             raise
-        _discard_output()
-        print(f"hearthnet: can't write {error.filename or 'its output'}: {error.strerror}", file=sys.stderr)
+        what = f"{'write' if error.errno in _NO_ROOM else 'use'} {error.filename or 'its output'}"
+        print(f"hearthnet: can't {printable(what)}: {error.strerror}", file=sys.stderr)
+        return 1
+    except UnicodeEncodeError:  # Only a path may be in another encoding.
+        if not (odd := [word for word in words if word != word.encode(errors="replace").decode()]):
+            raise
+        print(f"hearthnet: {odd[-1]!a} is not UTF-8; check your terminal's encoding", file=sys.stderr)
         return 1
     except KeyboardInterrupt:
         return 130

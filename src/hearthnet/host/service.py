@@ -5,7 +5,7 @@ import itertools
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
+from os.path import expanduser
 from typing import Any
 
 import msgspec
@@ -51,7 +51,7 @@ def engine_settings(config: HostConfig, mapped: bool = False) -> EngineSettings:
     return EngineSettings(
         profile=config.profile,
         streams=config.max_streams,
-        weights=config.weights and str(Path(config.weights).expanduser()),
+        weights=expanduser(config.weights),
         threads=config.threads,
         gpu_layers=config.gpu_layers,
         cache_tokens=config.cache_tokens,

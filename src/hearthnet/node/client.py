@@ -41,13 +41,17 @@ def request(
     url: str, timeout: float | None, api_key: str, body: Any = None, headers: Mapping[str, str] = {}
 ) -> Iterator[http.client.HTTPResponse]:
     """A GET, or a POST of bytes or JSON, which no proxy setting or redirect can divert. Raises OSError."""
-    parts = urlsplit(url)
+    try:
+        parts = urlsplit(url)
+        parts.netloc.encode("idna")
+        path = url.partition(parts.netloc)[2]
+    except ValueError as error:
+        raise OSError("it is no http address") from error
     kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     # As UTF-8, which is how a node reads it. Given text, http.client would use Latin-1.
     key = {"Authorization": f"Bearer {api_key}".encode()} if api_key else {}
     try:
         with closing(kind(parts.netloc, timeout=timeout)) as connection:
-            path = url.partition(parts.netloc)[2]
             data = body if isinstance(body, bytes | None) else json.dumps(body)
             connection.request("GET" if body is None else "POST", path, data, {**headers, **key})
             with connection.getresponse() as reply:

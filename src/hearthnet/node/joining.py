@@ -6,6 +6,7 @@ user's is secret too.
 
 import base64
 import http.client
+import os
 import time
 import zlib
 from contextlib import suppress
@@ -74,7 +75,8 @@ def read_source(source: str, proxy: Proxy | None) -> str:
         return source
     if source.startswith("http://"):
         raise SetupError("a join file could be swapped on its way over http; use https, or a file")
-    text = _download(source, proxy) if source.startswith("https://") else read_text(Path(source).expanduser())
+    is_url = source.startswith("https://")
+    text = _download(source, proxy) if is_url else read_text(Path(os.path.expanduser(source)))
     return text.strip().strip(_QUOTES)
 
 

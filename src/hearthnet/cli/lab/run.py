@@ -27,6 +27,7 @@ from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.report import broken, report_on
 from hearthnet.lab.scenario import Scenario
 from hearthnet.lab.scenes import SCENES, with_scenes
+from hearthnet.ledger.state.founding import GenesisError, check_parameters
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import make_folder, read_json, write_json
 from hearthnet.node.lock import Lock
@@ -111,8 +112,9 @@ def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
     }
     for key, value in args.changes:
         (fields["parameters"] if key in fields["parameters"] else fields)[key] = value
-    with reporting(msgspec.ValidationError, about="--with"):
+    with reporting(msgspec.ValidationError, GenesisError, about="--with"):
         scenario = msgspec.convert(fields, Scenario)
+        check_parameters(options.parameters(list(fields["parameters"].items())))
     scenario = with_scenes(scenario, args.scene) if args.scene else scenario
     scenario.check()
     return scenario

@@ -64,16 +64,20 @@ def found(
 _STATED = [field for field in Founder.__struct_fields__ if field != "id"]
 
 
-def check_genesis(genesis: Genesis) -> None:
-    """Raise GenesisError with the first fault. It costs a few milliseconds for each relay."""
-    for key, value in asdict(genesis.parameters).items():
+def check_parameters(parameters: Parameters) -> None:
+    for key, value in asdict(parameters).items():
         if key == "audit_rate":
             if value is not None and not 0 <= value <= 1:
                 raise GenesisError("audit_rate must be from 0 to 1")
         elif not (key == "founder_quota" and value == 0) and not 0.001 <= value < math.inf:
             raise GenesisError(f"{key} must be positive")
-    if genesis.parameters.committee_seats > MAX_SEATS:
+    if parameters.committee_seats > MAX_SEATS:
         raise GenesisError(f"committee_seats must be at most {MAX_SEATS}")
+
+
+def check_genesis(genesis: Genesis) -> None:
+    """Raise GenesisError with the first fault. It costs a few milliseconds for each relay."""
+    check_parameters(genesis.parameters)
     names = {model.name for model in genesis.models}
     if len(names) != len(genesis.models) or len(names) > MAX_MODELS:
         raise GenesisError(f"models need distinct names, and there can be {MAX_MODELS} at most")

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from math import ceil
+from os.path import expanduser
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -75,7 +76,7 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
     """The last is asked for only if the others prove wrong. What was fetched or made is mended for it."""
     source, made = model.source, cast(Made, partial(downloads.note, model.digest))
     if weights:
-        source, made = str(place := Path(weights).expanduser()), _unheeded
+        source, made = str(place := Path(expanduser(weights))), _unheeded
         if copy := find_copy(model.digest, [place]):
             yield copy
         if place.is_dir() and not convert.files(place)[0].exists():
@@ -177,7 +178,7 @@ def resolve(source: str, made: Made = _unheeded, digest: str = "") -> Path:
     Given the `digest` that it should have, it fetches damaged files again, and converts them anew.
     """
     try:
-        path = _download(source, made, bool(digest)) if source.startswith(_HUB) else Path(source).expanduser()
+        path = _download(source, made, bool(digest)) if source.startswith(_HUB) else Path(expanduser(source))
         if not path.is_dir():
             return path.with_name(shards(path.name)[0])
         return derived_file(convert.files(path), _CONVERTED, partial(convert.convert, path), made, digest)

@@ -87,7 +87,7 @@ The club of seven ended with two tests of [witnesses](counted-witnesses.md), und
 Six people keep tool calls with any one off. But a club of seven that has expelled one doesn't, at any gateway that the absent person may read for.
 Its peak stays at seven, of whom 15% is one colluder, so a call needs three jurors where two are left. That refusal is safe. But it names no remedy, and the manual says that six are enough.
 
-On real processes, 9 of 9 calls were refused, and again 50 s later, with epochs of 30 s. After a vote for `shrink --hosts 6`, all 9 completed. `tests/gateway/test_smaller_clubs.py` is expected to fail.
+On real processes, 9 of 9 calls were refused, and again 50 s later, with epochs of 30 s. After a vote for `shrink --hosts 6`, all 9 completed. Since 0.8.0, [the refusal names that vote](bugs/a-smaller-club-was-told-no-remedy.md).
 
 ### An outage begins as an overload
 

@@ -1,12 +1,12 @@
-# A starting node spoils `upgrade`'s trial, and a self-test is silent
+# A starting node spoilt `upgrade`'s trial, and a self-test was silent
 
-Status: open
+Status: fixed
 
 Found by an independent tester, a model, on 0.7.0. The causes are from reading the code.
 
-| How it shows | Cause | A fix to try |
+| How it showed | Cause | Fix |
 |---|---|---|
-| `hearthnet upgrade` fails if the node starts during its trial | A starting node removes every trial's copy in its folder, as something that a kill has left | Hold a lock in the copy, and remove only copies whose lock is free |
-| A long self-test logs nothing for ten minutes | It runs in a process of its own, whose output is read only if it dies | Log its start, and a line each minute |
+| `hearthnet upgrade` failed if the node started during its trial | A starting node removed every trial's copy in its folder, as something that a kill had left | A trial holds a lock in its copy, and only copies whose lock is free are removed |
+| A long self-test logged nothing for ten minutes | It runs in a process of its own, whose output is read only if it dies | The log has its start, and a line each minute. So does `hearthnet self-test` |
 
-**Test.** `tests/node/test_upgrading.py::test_a_node_that_starts_during_a_commands_trial_leaves_its_copy_alone` is expected to fail. The second has none, since it takes a large model.
+**Tests.** `test_a_node_that_starts_during_a_commands_trial_leaves_its_copy_alone` in `tests/node/test_upgrading.py`, and `test_a_long_self_test_tells_the_log_that_it_goes_on` in `tests/models/llama/test_self_test.py`.

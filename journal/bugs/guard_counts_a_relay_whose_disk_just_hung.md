@@ -26,4 +26,9 @@ It is `experiments/fresh_disk_test.patch`. The table says how often one of four 
 No hung disk was counted, and no lease lapsed between questions. But a working disk's answer took up to 7.4 s, and an entry's round lasts 5 s. So the guard would refuse votes that it rightly permits, and we took the patch out.
 `network status` asks the same question, and would wait as long. Longer rounds might mend it, but two must fit an asker's 15 s. We didn't build those, flood the patch, or run it on real processes.
 
-**Test.** `test_a_relay_whose_disk_has_hung_tells_expel_that_it_cannot_vote` passes after 8 s, and is expected to fail after 1 s.
+**What was done.** Where no relay would be spare, the command waits until every relay has tested its disk again, and then asks once more. That is 11 s with up to 25 relays, and 72 s at most.
+So it no longer counts a disk that had hung before it was run. A disk that hangs during that wait still counts, and so do two that have just hung where one relay is spare.
+This helps someone who acts on an outage. A disk that fails at a random moment is as likely as before to fall between the check and the vote.
+
+**Tests.** `test_expel_does_not_count_on_a_relay_whose_disk_hung_just_before`, in `tests/cli/test_departures.py`, hangs a simulated disk at six moments of a heartbeat. It was not run on a real disk.
+`test_a_relay_whose_disk_has_hung_tells_expel_that_it_cannot_vote` passes after 8 s, and is expected to fail after 1 s.

@@ -125,6 +125,9 @@ for the second vote and switch followed by itself. That was one run, and is no t
 
 Not run: several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.
 
+**From 0.7.0 to 0.8.0,** the script ran under `e990cdb1` with `--quick --seed 1` and `--program`, once, on four shared cores. Of 21 nodes, three were late, two were off and two were killed in the switch.
+It gave 375 answers and no wrong one. 110 queries failed, the last 15.6 s after the switch. Verdicts went from 2 to 5, none was lost, and no honest host was banned.
+
 ## A tester's findings
 
 The tester was a model that wrote none of this. It broke none of the five promises. What it found lay around the switch, in the commands that people type: the

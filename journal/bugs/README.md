@@ -10,11 +10,8 @@ for another bug.
 
 - [A flood of the largest requests still slows other programs](a-flood-of-large-requests-still-slows-others.md)
 - [A host that runs seven of eight experts mostly passes](seven-of-eight-experts-mostly-pass.md)
-- [A member that rests during a change of model can't start again](resting_host_cannot_start_after_a_model_change.md)
-- [After a switch, a new node starts as the old release](new_node_starts_as_the_old_release.md)
 - [One slow downlink has a shared system prompt refused](one-slow-host-has-a-shared-prompt-refused.md)
 - [Four known delays also show on real processes](known_delays.md)
-- [A starting node spoils `upgrade`'s trial, and a self-test is silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Some tests pass by their seeds, or ask less than they did](tests-that-pass-by-their-seeds.md)
 - [A PDF can misname its letters](a-pdf-can-misname-its-letters.md)
 - [Tools that may not be called are hidden from the model](tools_that_may_not_be_called_are_hidden_from_the_model.md)
@@ -179,6 +176,11 @@ for another bug.
 - [Votes against one release called off another](old_votes_cancel_a_later_upgrade.md)
 - [A late `cancel-upgrade` said that it had carried](late_cancel_is_reported_as_carried.md)
 - [A relay that was restored after a switch could not be upgraded](restored_relay_cannot_be_upgraded.md)
+- [A member that rested during a change of model could not start again](resting_host_cannot_start_after_a_model_change.md)
+- [After a switch, a new node started as the old release](new_node_starts_as_the_old_release.md)
+- [A starting node spoilt `upgrade`'s trial, and a self-test was silent](an-upgrades-trial-and-a-silent-self-test.md)
+- [Six who had expelled a seventh were told no remedy](a-smaller-club-was-told-no-remedy.md)
+- [Odd arguments ended in tracebacks](odd-arguments-ended-in-tracebacks.md)
 - [After an early `doctor`, the upgrade forgot who had read](early_doctor_makes_the_upgrade_forget_readers.md)
 - [Commands went round a proxy that the gateway had from its environment](commands_go_round_a_proxy_from_the_environment.md)
 - [A node that lacked the network's release forgot a new `proxy`](late_node_forgets_a_new_proxy.md)

@@ -1,8 +1,34 @@
 # Figures of earlier commits
 
-[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `d57c7955`.
+[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names.
 
 Model time is emulated, and every answer is compared with the reference. Times are added seconds to the first token, on seeds that nothing was tuned on.
+
+## 0.7.0 beside 0.6.0
+
+These are of [the main job](../docs/performance.md#the-main-job), on 0.7.0's traffic and with its targets. Bold runs missed theirs.
+
+    python experiments/main_job.py --cases peak ram stallers new agents --seed 9631
+
+0.6.0 (`25a1af8b`) and `d3c3f7fe` took turns on a 32-core AMD EPYC virtual machine, with seeds 9631 to 9633. Every answer
+was complete and right.
+
+| Network | Median | p99 in 0.6.0 | p99 in 0.7.0 | Target | What makes its tail |
+|---|---|---|---|---|---|
+| Aged | 0.23, 0.24, 0.23 | 0.93, 0.95, 1.16 | **1.08, 1.14, 1.09** | 0.7 | Evicted conversations |
+| ... with `peak-ram` | 0.21, 0.21, 0.20 | 0.70, 0.73, 0.75 | **0.67, 0.77, 0.72** | 0.5 | Shared texts that the host lacks |
+| ... and 15% stallers | 0.22, 0.22, 0.23 | 2.08, 2.14, 2.25 | **1.57, 1.36, 1.49** | 1.0 | Detours after a decline |
+| New | 0.38, 0.38, 0.39 | 2.38, 3.28, 2.51 | **2.53, 3.11, 2.55** | 1.5 | Shared texts that the host lacks |
+| Agents, aged, with `peak-ram` | 0.16, 0.18, 0.17 | 2.04, 1.75, 1.31 | 0.70, 0.75, 1.13 | 1.2 | Those texts, and hosts' queues |
+
+- **Each p99 rests on 27 queries, or 10 for agents,** so a gap of 0.1 s between two runs may be chance.
+- **There were worse runs.** A few commits earlier, the aged network's p99 reached 1.39 s. Among stallers, one of two
+  longer runs had 5.5 s.
+- **Hosts' model time** for prompts and audits should be no higher than 0.6.0's. It was lower in 12 of the 15 runs, within
+  2% in two, and 28% higher in one of the aged network.
+
+Questions on long documents were not timed on this code. [The journal](timing-0-7-0.md) has each run's costs,
+and [what caches could still gain](what-caches-can-reach.md).
 
 ## Since 0.5.0
 

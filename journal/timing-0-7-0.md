@@ -8,7 +8,7 @@ Times are added seconds to the first token, one for each seed. A run has about 2
 
 ## The release, `d3c3f7fe`
 
-[The manual](../docs/performance.md#the-main-job) has the times. Seeds are 9631 to 9633, and the two versions strictly alternated. Other tenants took 0.4% of the machine in 0.6.0's 9631, and otherwise under 0.1%. The load's lag at p99 was at most 0.05 s.
+[The earlier figures](earlier-figures.md#070-beside-060) have the times. Seeds are 9631 to 9633, and the two versions strictly alternated. Other tenants took 0.4% of the machine in 0.6.0's 9631, and otherwise under 0.1%. The load's lag at p99 was at most 0.05 s.
 
 | Network | Version | Cache hits, % | Hosts that read | Prefill, s a query | Audits, likewise | CPU, ms a query |
 |---|---|---|---|---|---|---|

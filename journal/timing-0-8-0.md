@@ -1,10 +1,11 @@
 # Timing 0.8.0
 
-This page sets 0.8.0's commits beside 0.7.0 (`e990cdb1`), among 80 hosts. It has every run that was made, and none was repeated. No answer was wrong, and no query failed.
+This page sets 0.8.0's commits beside 0.7.0 (`e990cdb1`), among 80 hosts. It has every run whose result we saw, and none was repeated. No answer was wrong, and no query failed.
 
 **Method.** `experiments/main_job.py` played four networks side by side, on eight cores each of a 32-core AMD EPYC virtual machine, with emulated model time. The versions took turns, 0.7.0 first.
 Both played the same traffic: 0.7.0 was given the newer `main_job.py`, and `traffic.py` and `workload.py` of `lab/bench/`. On a trial seed, both then made the same turns, byte for byte.
 That traffic has changed, so these figures don't compare with [0.7.0's own](timing-0-7-0.md).
+One difference of the test bed remains. In `04fc86be` and later, idle gateways that share a process take turns at the ledger's messages. That could flatter 0.8.0, but the gateway's phase was never among the three longest of a slowest hundredth there.
 
 Times are added seconds to the first token, and a cell has one figure for each seed. A run has about 2,650 queries of the peak, or 1,000 to 1,300 of agents or documents, so a p99 rests on about 27 queries, or on 11 to 13.
 Bold runs have a worse p99 than 0.7.0's on the same seed.
@@ -40,3 +41,41 @@ Stallers read 4.9, 2.0 and 3.1% of conversations under 0.7.0, and then 9.4, 8.7 
 | Documents, of 39 | `reread_shared` 22, `host_queue` 13 | `reread_shared` 21, `host_queue` 15 |
 
 A typical query spends 0.16 to 0.21 s on its paths, in both versions.
+
+## Commit `04fc86be`
+
+    python experiments/main_job.py --cases peak ram stallers fans --seed 8831
+
+**Among honest hosts p99 is better on every seed: by 13 to 19%, and by 6 to 12% with `peak-ram`. Among stallers it is 43 to 46% worse, and colluders read about four times as many conversations. Agents gain 1 to 32%.**
+The aged network meets its target of 0.8 s on two seeds of three. `peak-ram` misses its 0.6 on all, and agents miss theirs on two.
+
+Seeds are 8831 to 8833, and all networks are aged. All but the first have `peak-ram`. Other tenants took at most 0.15% of the machine.
+An earlier benchmark of these cases, on seeds 8821 to 8823, was lost with its machine before we saw any result.
+
+| Network | Version | Median | p99 | Load's lag, p99 | Cache hits, % | Hosts that read | Prefill, s a query | Audits, likewise | CPU, ms a query |
+|---|---|---|---|---|---|---|---|---|---|
+| Aged | 0.7.0 | 0.22, 0.21, 0.22 | 0.90, 0.90, 1.13 | 0.01, 0.01, 0.02 | 87, 88, 85 | 1.02, 1.01, 1.03 | 0.152, 0.137, 0.163 | 0.021, 0.031, 0.030 | 68, 70, 76 |
+| | `04fc86be` | 0.22, 0.23, 0.23 | 0.78, 0.74, 0.91 | 0.01, 0.01, 0.05 | 87, 88, 86 | 1.01, 1.01, 1.02 | 0.146, 0.142, 0.161 | 0.035, 0.037, 0.022 | 69, 70, 70 |
+| `peak-ram` | 0.7.0 | 0.20, 0.21, 0.21 | 0.73, 0.72, 0.78 | 0.01, 0.02, 0.02 | 91, 92, 91 | 1.00, 1.00, 1.01 | 0.109, 0.104, 0.110 | 0.021, 0.038, 0.034 | 67, 70, 75 |
+| | `04fc86be` | 0.20, 0.20, 0.21 | 0.64, 0.68, 0.70 | 0.01, 0.01, 0.04 | 92, 92, 91 | 1.00, 1.00, 1.00 | 0.106, 0.103, 0.107 | 0.026, 0.019, 0.030 | 70, 69, 71 |
+| Stallers | 0.7.0 | 0.21, 0.23, 0.22 | 1.25, 1.41, 1.33 | 0.01, 0.02, 0.02 | 91, 91, 91 | 1.03, 1.03, 1.03 | 0.116, 0.118, 0.124 | 0.030, 0.019, 0.022 | 70, 73, 78 |
+| | `04fc86be` | 0.23, 0.21, 0.23 | **1.82, 2.01, 1.91** | 0.02, 0.02, 0.10 | 92, 91, 90 | 1.12, 1.17, 1.13 | 0.140, 0.148, 0.147 | 0.023, 0.024, 0.019 | 76, 76, 76 |
+| Agents (`fans`) | 0.7.0 | 0.19, 0.18, 0.19 | 1.88, 2.11, 2.64 | 0.01, 0.01, 0.01 | 90, 92, 90 | 1.05, 1.03, 1.01 | 0.386, 0.355, 0.424 | 0.178, 0.153, 0.074 | 84, 86, 95 |
+| | `04fc86be` | 0.19, 0.18, 0.17 | 1.57, 2.08, 1.79 | 0.02, 0.01, 0.01 | 90, 91, 90 | 1.02, 1.02, 1.02 | 0.377, 0.387, 0.415 | 0.086, 0.106, 0.122 | 86, 84, 97 |
+
+Stallers read 1.8, 3.0 and 2.2% of conversations under 0.7.0, and then 8.2, 11.2 and 8.6%. Of queries they read 1.1, 1.9 and 1.4%, and then 5.1, 7.1 and 5.4%.
+These stallers send no false complaints, which is [0.7.0's best case](deleting-complaints.md#options).
+
+**Seeds differ by as much as versions do.** The aged network's worst run is no better than 0.7.0's best, so only the pairs show its gain. Agents' p99 under 0.7.0 was 1.29 to 1.66 s on the earlier seeds.
+And 0.7.0's aged network has 0.90 s here, where [it had 1.09](earlier-figures.md#070-beside-060) on the older traffic and other seeds. That is no gain of the product's.
+
+Each run reported only its three commonest causes, so a second figure here may be a little low.
+
+| The slowest hundredth | Commonest causes in 0.7.0 | In `04fc86be` |
+|---|---|---|
+| Aged, of 80 | `reread_own` 38, `reread_shared` 16 | `reread_own` 50, `reread_shared` 18 |
+| `peak-ram`, of 80 | `reread_shared` 36, `detour:host_busy` 13 | `reread_shared` 50, `detour:host_busy` 9 |
+| Stallers, of 80 | `detour:busy` 42, `detour:host_busy` 11 | `detour:busy` 63, `reread_shared` 11 |
+| Agents, of 36 | `host_queue` 27, `reread_own` 9 | `host_queue` 27, `reread_own` 7 |
+
+A typical query spends 0.17 to 0.20 s on its paths, in both versions.

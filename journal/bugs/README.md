@@ -180,6 +180,7 @@ for another bug.
 - [After a switch, a new node started as the old release](new_node_starts_as_the_old_release.md)
 - [A starting node spoilt `upgrade`'s trial, and a self-test was silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Six who had expelled a seventh were told no remedy](a-smaller-club-was-told-no-remedy.md)
+- [A new network's first seconds were logged as a halt](a-new-network-was-logged-as-halted.md)
 - [Odd arguments ended in tracebacks](odd-arguments-ended-in-tracebacks.md)
 - [After an early `doctor`, the upgrade forgot who had read](early_doctor_makes_the_upgrade_forget_readers.md)
 - [Commands went round a proxy that the gateway had from its environment](commands_go_round_a_proxy_from_the_environment.md)

@@ -87,6 +87,14 @@ def test_a_host_is_told_of_no_ban_that_a_recovery_may_have_given_up(folders, led
     assert (Cause.DROPPED in causes(host, follower, Contact(False))) == proven
 
 
+@pytest.mark.parametrize("role", ["relay", "host", "gateway"])
+def test_a_ledger_that_has_yet_to_begin_is_not_said_to_need_a_recovery(folders, ledger, role):
+    ledger.leased = lambda: False
+    for ledger.height, halted in (0, False), (1, True):
+        told = " ".join(assess(folders[role], ledger, LINKED)[0].lines())
+        assert ("has halted" in told, "hearthnet recover" in told) == (halted, halted)
+
+
 def test_an_unlisted_founder_is_told_that_it_is_expelled_and_never_that_it_is_uninvited(folders, ledger):
     relay, roster = folders["relay"], ledger.roster
     roster.apply([Departed(roster.nodes[relay.key.id].number)])

@@ -235,10 +235,14 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
     if isinstance(ledger, Follower) and ledger.withheld and not ledger.forked_at():
         text = "No new block comes, so queries are refused. A relay says that the ledger has two branches."
         return Problem(Cause.FORKED, text, *_look(folder, _END_FORK))
+    if not ledger.height:
+        text = "The ledger has yet to begin: relays answer, but have sent no block, so queries are refused."
+        advice = "It begins once three quarters of the founding relays and over two fifths of the hosts run."
+        return Problem(Cause.HALTED, text, *_look(folder, advice))
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
-        "It resumes once over two thirds of the committee run with right clocks, or three quarters if it "
-        "has yet to start. If the missing are gone for good, founders can restart it: hearthnet recover."
+        "It resumes once over two thirds of the committee run with right clocks. If the missing are gone "
+        "for good, founders can restart it: hearthnet recover."
     )
     if folder.config.role == "host":  # One on a lost branch stays linked, and can use no block.
         advice += " If it runs for others, --join with a new link."
@@ -247,12 +251,12 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
             "They have restarted, and wait for more member hosts to confirm that no verdict is lost. Start "
             "the hosts. If those are gone for good, founders can restart it: hearthnet recover."
         )
-        if ledger.witness.key and ledger.witness.is_blank and ledger.height:
+        if ledger.witness.key and ledger.witness.is_blank:
             advice += (
                 " This host is new or was restored without its store, so it counts as gone, unless the "
                 f"recovery names it with --empty-hosts {folder.key.id.hex()}"
             )
-    return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
+    return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000)
 
 
 def _place(

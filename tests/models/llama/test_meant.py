@@ -279,3 +279,26 @@ def test_a_text_whose_unescaped_quote_goes_on_as_json_does_is_not_cut(smol, mode
     case = Case(written=[Quoted(f'{{"text": "{text}"}}')])
     answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
     assert read(model, request, answer, 1) in (None, ("", {"text": text}, []))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The mask leads the model to what it allows")
+@pytest.mark.parametrize(
+    "meant",
+    [
+        {"simulate": True, "file": "old.log"},
+        {"file": "old.log", "rights": {"read": True, "execute": True}},
+        {"file": "old.log", "scores": ["absent", 4]},
+        {"file": "old.log", "dry_run": None},
+    ],
+    ids=["a first key", "a key among booleans", "a first item", "a key's value"],
+)
+def test_a_model_that_is_denied_a_key_or_a_type_is_not_led_to_another_value(smol, model, meant):  # noqa: F811
+    def members(**listed):
+        return {"type": "object", "properties": listed, "additionalProperties": False}
+
+    text, truth = {"type": "string"}, {"type": "boolean"}
+    rights, scores = members(read=truth, write=truth), {"type": "array", "items": {"type": "number"}}
+    request = ask(schema=json.dumps(members(file=text, dry_run=truth, rights=rights, scores=scores)))
+    case = Case(written=[Quoted(json.dumps(meant))])
+    answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
+    assert read(model, request, answer, 1) is None

@@ -128,7 +128,7 @@ def test_a_scenario_that_no_one_wrote_keeps_every_promise(seed):
 def test_a_gateway_that_naps_under_long_answers_and_tools_completes_them_all():
     script = Script(network := Scenario(seed=5, relays=6, hosts=6, gateways=1))
     script.seconds = -search.NAP_QUIET_SECONDS
-    loads = tuple(search.naps(script, network))
+    loads = tuple(search.naps(script))
     history = History(
         [simulate(replace(network, loads=loads, faults=tuple(script.faults), seconds=script.seconds))]
     )

@@ -74,9 +74,7 @@ def draw(seed: int) -> Scenario:
         _career(script, cheat)
     _garbling(script, scenario)
     if random.random() < 0.3:
-        loads = [replace(load, end=load.end or round(script.seconds)) for load in loads] + naps(
-            script, scenario
-        )
+        loads = [replace(load, end=load.end or round(script.seconds)) for load in loads] + naps(script)
     faults = [
         replace(fault, kind="sleep") if fault.kind == "pause" and random.random() < SLEEP_SHARE else fault
         for fault in script.faults
@@ -239,7 +237,7 @@ def _home_link(script: Script, scenario: Scenario, steady: list[Load]) -> None:
     script.faults.append(Fault("home_link", gateway, 0, script.seconds + LAST_CALM_SECONDS, "minor", rate))
 
 
-def naps(script: Script, scenario: Scenario) -> list[Load]:
+def naps(script: Script) -> list[Load]:
     """At the end a gateway is paused up to three times, under long answers and tool calls with time to spare.
 
     The pauses are minor faults, so these must all complete.

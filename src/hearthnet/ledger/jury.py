@@ -226,7 +226,7 @@ def readers_can_suspend(roster: Roster, host: Node, may_read: Callable[[Node], b
     """Whether the fails of those who may read one gateway's prompt would bring a verdict on this host."""
     drawn, voters = sitting(roster, host)
     readers = list(filter(may_read, voters))
-    if len(readers) < drawn.suspending and not fewer_suspend(roster, drawn, host, readers):
+    if len(readers) < drawn.suspending and not fewer_suspend(roster, drawn, readers):
         return False
     # The court wants one person's jurors seconded, if others can.
     return all(
@@ -236,14 +236,14 @@ def readers_can_suspend(roster: Roster, host: Node, may_read: Callable[[Node], b
     )
 
 
-def fewer_suspend(roster: Roster, drawn: Jury, host: Node, failed: Sequence[Node]) -> bool:
+def fewer_suspend(roster: Roster, drawn: Jury, failed: Sequence[Node]) -> bool:
     """Whether these voters' fails suspend a host, though they may be no quorum."""
     voters = drawn.voters()
     if len(failed) < drawn.floor:
         return False
     # Guard: test_most_of_any_gateways_readers_suspend_a_host_and_under_a_third_of_the_people_do_not
     if drawn.whole and len(voters) >= drawn.quorum:
-        readers = len(voters) - len(barred_at_worst(roster, drawn, host))
+        readers = len(voters) - len(barred_at_worst(roster, drawn))
         if len(failed) >= thresholds.for_fails(drawn, readers):
             return True
     rest = [voter for voter in voters if voter not in failed]
@@ -252,7 +252,7 @@ def fewer_suspend(roster: Roster, drawn: Jury, host: Node, failed: Sequence[Node
     return len(failed) >= drawn.step and bool(rest) and _outvote(failed, rest)
 
 
-def barred_at_worst(roster: Roster, drawn: Jury, host: Node) -> list[Node]:
+def barred_at_worst(roster: Roster, drawn: Jury) -> list[Node]:
     """As many of the jury's voters as one gateway's entries can keep from reading."""
     relaying = {relay.operator for relay in roster.relays()}
     voters = [voter for voter in drawn.voters() if voter.operator in relaying]

@@ -118,7 +118,7 @@ def hear(draft: Draft, signer: bytes, finding: Finding) -> None:
     if bears:
         _weigh(draft, host, jury, tally, finding)
     if case := tally.cases.get(finding.case):
-        _settle(draft, host, jury, case)
+        _settle(draft, jury, case)
     # In a small network a gateway may reach no quorum, since operators on a query's paths can't judge it.
     unreachable = finding.opinion is Opinion.FAIL and jury.whole
     if new and (unreachable or finding.opinion in _WORTH_WATCHING):
@@ -228,12 +228,12 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
     def quorum_of(*opinions: Opinion, least: int) -> int:
         """How many hold these opinions, if they are enough to condemn."""
         jurors = holding(*opinions)
-        return len(jurors) if _carry(draft, host, jury, jurors, least) else 0
+        return len(jurors) if _carry(draft, jury, jurors, least) else 0
 
     def enough_to_suspend(*signed: Opinion, away: bool = not host.sealing_key) -> int:
         """`signed` are the opinions on users' answers, which a gateway's readers alone may hold."""
         by_quorum = quorum_of(*signed, Opinion.PROBE_DOUBT, least=jury.bar if away else jury.suspending)
-        return by_quorum if by_quorum or away else _fails_within_reach(draft, host, jury, holding(*signed))
+        return by_quorum if by_quorum or away else _fails_within_reach(draft, jury, holding(*signed))
 
     def suspend(count: int, deed: str, though: str = "") -> None:
         assert count >= min(jury.quorum, jury.floor) and not draft.roster.closed
@@ -267,10 +267,10 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         pools.enlist(draft, draft.roster.nodes[host.id])
 
 
-def _fails_within_reach(draft: Draft, host: Node, jury: Jury, against: Sequence[Node]) -> int:
+def _fails_within_reach(draft: Draft, jury: Jury, against: Sequence[Node]) -> int:
     """How many voters have failed a host, if they are all that can be expected to."""
     failed = [voter for voter in jury.voters() if voter in against]
-    enough = fewer_suspend(draft.roster, jury, host, failed) and _carry(draft, host, jury, failed, jury.floor)
+    enough = fewer_suspend(draft.roster, jury, failed) and _carry(draft, jury, failed, jury.floor)
     return len(failed) if enough else 0
 
 
@@ -285,7 +285,7 @@ def _count_blunder(draft: Draft, host: Node) -> bool:
     return True
 
 
-def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: int) -> bool:
+def _carry(draft: Draft, jury: Jury, jurors: Sequence[Node], least: int) -> bool:
     """Whether these jurors are so many, and are several people or can't count on another to second them.
 
     They can't where the other people's voters may all collude, as when one organiser invited nearly everyone.
@@ -342,12 +342,12 @@ def _impose_checks(draft: Draft, host: Node) -> None:
     draft.relist(host.id, checked=True)
 
 
-def _settle(draft: Draft, host: Node, jury: Jury, case: Case) -> None:
+def _settle(draft: Draft, jury: Jury, case: Case) -> None:
     """Unseat the jurors whom the jury contradicts on one and the same transcript."""
     fails, passes = _speakers(jury, case.fails), _speakers(jury, case.passes)
-    if _carry(draft, host, jury, fails, jury.bar):
+    if _carry(draft, jury, fails, jury.bar):
         liars, deed = case.passes, f"passed an answer that {len(fails)} other jurors failed"
-    elif _carry(draft, host, jury, passes, min(jury.bar, jury.majority)):
+    elif _carry(draft, jury, passes, min(jury.bar, jury.majority)):
         liars, deed = case.fails, f"failed an answer that {len(passes)} other jurors passed"
     else:
         return

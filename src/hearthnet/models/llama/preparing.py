@@ -7,17 +7,15 @@ Queries and audits each have a thread, since strangers can fill that of queries.
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future
 from functools import partial
-from typing import TypeVar
 
 from hearthnet.models.admission import is_quick
 from hearthnet.models.engine import Busy, Cancel
 from hearthnet.models.llama.grammar import Grammar
 from hearthnet.models.llama.tasks import Callback
+from hearthnet.models.llama.threads import fulfil
 from hearthnet.models.llama.workshop import Workshop
 from hearthnet.models.request import Request
 from hearthnet.models.text import estimate_tokens
-
-T = TypeVar("T")
 
 # Queries of about one size that may wait. Any more are declined, and told this wait.
 MAX_WAITING = 16
@@ -56,9 +54,9 @@ class Preparer:
             raise Busy(FULL_SECONDS)
 
         def work() -> None:
-            prompts = {request: _outcome(partial(self._tokenize, request))} if wanted else {}
+            prompts = {request: fulfil(Future(), partial(self._tokenize, request))} if wanted else {}
             fits = wanted and not prompts[request].exception()
-            grammars = {request: _outcome(partial(self._compile, request, juror))} if fits else {}
+            grammars = {request: fulfil(Future(), partial(self._compile, request, juror))} if fits else {}
             self._post(partial(self._offer, prompts, grammars, wanted))
 
         def cancel() -> None:
@@ -86,16 +84,3 @@ class Preparer:
             # An error in them leads back here, which would keep the prompt until a full collection.
             prompts.clear()
             grammars.clear()
-
-
-def _outcome(work: Callable[[], T]) -> Future[T]:
-    """Its error, if any, is raised where the result is asked for."""
-    outcome = Future[T]()
-    try:
-        outcome.set_result(work())
-    except Exception as error:
-        outcome.set_exception(error)
-    try:
-        return outcome
-    finally:
-        del outcome  # Its error leads back to this frame.

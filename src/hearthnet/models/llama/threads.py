@@ -30,11 +30,15 @@ class DeepThread(Thread):
                 stack_size(usual)
 
 
-def fulfil(outcome: Future[T], work: Callable[[], T]) -> None:
+def fulfil(outcome: Future[T], work: Callable[[], T]) -> Future[T]:
+    """The work's error, if any, is raised where the result is asked for."""
     try:
         outcome.set_result(work())
     except Exception as error:
         outcome.set_exception(error)
+    try:
+        return outcome
+    finally:
         del outcome  # Its error leads back to this frame.
 
 

@@ -35,7 +35,7 @@ from hearthnet.audit.messages import (
 )
 from hearthnet.audit.probe import Probe
 from hearthnet.audit.prompts import challenge_terms
-from hearthnet.audit.scoring import Cancel, Graded, Job, Scoring, nothing
+from hearthnet.audit.scoring import Graded, Job, Scoring, nothing
 from hearthnet.audit.vouching import Vouching
 from hearthnet.crypto import signing
 from hearthnet.crypto.hashing import digest
@@ -45,7 +45,7 @@ from hearthnet.ledger.records import Model, Node, Role, Standing
 from hearthnet.ledger.roster import Change, Watched, is_admitted, on_trial
 from hearthnet.ledger.state.transactions import Finding, Opinion, Transaction
 from hearthnet.ledger.view import Ledger
-from hearthnet.models.engine import Engine, Grade
+from hearthnet.models.engine import Cancel, Engine, Grade
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
 from hearthnet.net.bucket import Bucket

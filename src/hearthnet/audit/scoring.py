@@ -15,7 +15,7 @@ from cachetools import LRUCache
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.admission import count_tokens
-from hearthnet.models.engine import Engine, Grade
+from hearthnet.models.engine import Cancel, Engine, Grade
 from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.standin import STANDIN
 from hearthnet.models.text import estimate_tokens
@@ -24,7 +24,6 @@ from hearthnet.net.wire import encode
 from hearthnet.overlay.wire.transcript import Transcript
 
 Graded = Callable[[Grade | None], object]
-Cancel = Callable[[], object]
 
 # Transcripts in one lane. With more waiting, another juror would be quicker.
 MAX_LANE = 10

@@ -17,14 +17,13 @@ from cachetools import LRUCache
 
 from hearthnet.audit.juror import Juror, Reply
 from hearthnet.audit.messages import Hearing, Preview
-from hearthnet.audit.scoring import Cancel
 from hearthnet.host.core import Host
 from hearthnet.host.stream import Stream
 from hearthnet.lab.sharing import hosts_follower
 from hearthnet.lab.stock import Pin, Stock, Stocktaker, pin_of
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model
-from hearthnet.models.engine import Engine
+from hearthnet.models.engine import Cancel, Engine
 from hearthnet.models.request import Request
 from hearthnet.net.store import Store
 from hearthnet.overlay.server.inbox import Call, Responder

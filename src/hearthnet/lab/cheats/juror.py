@@ -4,14 +4,14 @@ from collections.abc import Callable, Container
 
 from hearthnet.audit.juror import Reply
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, Preview
-from hearthnet.audit.scoring import Cancel, Graded, Job, nothing
+from hearthnet.audit.scoring import Graded, Job, nothing
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.cheats.kinds import Bias
 from hearthnet.lab.witness import WitnessedJuror
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.ledger.view import Ledger
-from hearthnet.models.engine import Engine, Grade
+from hearthnet.models.engine import Cancel, Engine, Grade
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.client.core import Client

@@ -86,9 +86,6 @@ class Outbox:
     def __contains__(self, transaction: bytes) -> bool:
         return any(transaction in queue for queue in self._queues)
 
-    def __len__(self) -> int:
-        return sum(map(len, self._queues))
-
     def add(self, source: Hashable, transaction: bytes, height: int) -> None:
         """One that would have no effect is dropped."""
         if transaction not in self and (priority := self._priority_of(transaction)) is not None:

@@ -21,9 +21,9 @@ class Signer(Protocol):
     def sign(self, statement: bytes) -> bytes: ...
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Scheme:
-    """A multi-signature scheme, with the contracts of `crypto.bls`."""
+    """A multi-signature scheme, with the contracts of `crypto.bls`. The lab swaps its fields in place."""
 
     signer: Callable[[bytes], Signer]
     aggregate: Callable[[Iterable[bytes]], bytes]

@@ -282,5 +282,6 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One state for a seat](one-state-for-a-seat.md) | Two tables in place of four flags, with the same histories, and the ledger's assertions |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |
 | [Where 0.7's lines went](where-the-lines-went.md) | The growth by feature, and a second search for needless code, which found little |
+| [Reading the source for needless code](reading-the-source-for-needless-code.md) | A third search, which read nearly everything and found 18 lines, and what it weighed and kept |
 | [Downloads](downloads-that-can-be-stopped.md) | Fetch into the hub client's cache, so that a download can be routed, stopped and resumed |
 | [Fuzzing](fuzzing.md) | Mutate live traffic inside the encryption |

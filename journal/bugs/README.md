@@ -840,3 +840,4 @@ for another bug.
 - [A held answer was lost when its first host changed model](answer_is_lost_when_its_first_host_changes_model.md)
 - [A gateway's pause was taken for overload at its intake](pause_counts_as_overload_at_the_intake.md)
 - [Hosts that start together crashed in Mesa](hosts-that-start-together-crash-in-mesa.md)
+- [A simulation spoiled the cache of the founding committee](a-simulation-spoils-a-cache.md)

@@ -315,6 +315,22 @@ def test_no_node_learns_of_a_switch_that_a_power_cut_could_take_from_every_relay
     assert all(told.values())
 
 
+def test_a_relay_that_catches_up_across_a_switch_tells_its_forwarder_of_every_block(monkeypatch):
+    """The forwarder has a roster of its own, by which it knows that the switch has unlisted it."""
+    network = town(relays=7, epoch_seconds=30)
+    *relays, absent = network.relays
+    network.machines[absent].crash()
+    del network.relays[absent]
+    switched(network, ready := [*relays, *network.hosts])
+    take_over(network, ready, monkeypatch)
+    network.world.run(20)
+    network.restart(absent)
+    ledger, told = network.relays[absent].ledger, []
+    ledger.watch(lambda changes: told.extend(changes or ()))
+    assert network.world.run_until(ledger.leased, 30)
+    assert told.count(Upgrade(running=LATER)) == 1
+
+
 @pytest.mark.parametrize("seed", range(1, 4))
 @pytest.mark.parametrize(("relays", "dead", "cut"), [(7, 0, 2), (5, 1, 1)])
 def test_seats_that_disagree_on_who_works_still_end_the_epoch(seed, relays, dead, cut):

@@ -79,7 +79,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Timing each API](timing-each-api.md) | Each feature on small and large inputs, upgrades by the guide, and files that people write |
 | [The apps that people have](the-apps-people-have.md) | Ollama's API is one more translation, and several answers end together |
 | [Documents and long readings](documents-and-long-readings.md) | PDFium in its own process, refusals for what it misreads, and progress that changes no stream |
-| [Marking a PDF's looks](marking-a-pdf-s-looks.md) | Mark every word that stands out, and don't guess which are a form's choices |
+| [Marking a PDF's looks](marking-a-pdf-s-looks.md) | Mark every word that stands out, unless it is prose, a label or a table's style |
 | [A PDF's ink and its text](comparing-a-pdf-s-ink-with-its-text.md) | List what needs no mark and mark all else, make lines from places, and confine the reader |
 | [Volunteers who stay](volunteers-who-stay.md) | Judging outside one's hours opens the night, whose prompts colluders then read more of. Low priority costs far more than a tenth |
 | [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |

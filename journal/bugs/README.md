@@ -41,6 +41,7 @@ for another bug.
 - [Retries deepen an overload](retries-deepen-an-overload.md)
 - [An unescaped quote before a comma can end a text](a-quote-before-a-comma-ends-a-text.md)
 - [A PDF's choice that is shown only by its look is lost](a-choice-is-shown-only-by-its-look.md)
+- [Ordinary prose and ruled tables got marks](pdf_ordinary_prose_and_ruled_tables_get_marks.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -109,7 +110,6 @@ for another bug.
 
 ## Kept by choice
 
-- [Stress in a PDF's prose gets marks](pdf_prose_with_a_colon_gets_marks.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [An upgrade goes on without the one relay that committed the last block](an-upgrade-goes-on-without-the-last-committer.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -142,6 +142,11 @@ for another bug.
 - [A root's sign, or a power's power, moved to the line above](pdf_root_or_power_moves_to_another_line.md)
 - [A root in a PDF's power fell to the line](pdf_root_in_a_power_falls_to_the_line.md)
 - [Common forms' choices still had no mark](pdf_common_choices_still_get_no_mark.md)
+- [Stress in a PDF's prose got marks](pdf_prose_with_a_colon_gets_marks.md)
+- [A fraction such as Na over K lost its bar](pdf_fraction_of_two_letter_symbols_loses_its_bar.md)
+- [An italic word was marked as perhaps struck out](pdf_italic_word_is_called_struck_out.md)
+- [The left options of separate questions lost their marks](pdf_left_options_of_separate_questions_lose_their_marks.md)
+- [An underline in a power hid its strike](pdf_underline_in_a_power_hides_its_strike.md)
 - [The line over a total made two amounts one fraction](pdf_sum_line_becomes_a_fraction.md)
 - [Short columns of prose were sent side by side](pdf_short_columns_are_interleaved.md)
 - [Nodes on a given-up branch named false causes](nodes_on_a_given_up_branch_name_false_causes.md)

@@ -23,14 +23,16 @@ The last was chosen since a black question may have one red option and grey othe
 In three alternating runs on a busy core, the reader took 3.2 to 3.8 s for 20 pages of prose before, and 3.4 to 3.9 now.
 Ten pages of tables took 2.0 to 2.3 s and now 2.3 to 2.5, and ten that are all underlined 2.6 to 3.2 and now 3.4 to 3.8.
 
-**Second fix.** That [missed common forms](pdf_common_choices_still_get_no_mark.md). Now [every word that stands out is marked](../marking-a-pdf-s-looks.md), bold and italic ones too.
+**Second fix.** That [missed common forms](pdf_common_choices_still_get_no_mark.md). Now [every word that stands out is marked](../marking-a-pdf-s-looks.md), bold and italic ones too, unless it is prose or a table's style.
 
-**Open.** These can't be told from headings and from a table's style, which get no marks:
+**Open.** These can't be told from headings, stress or a table's style, which get no marks:
 
 - A choice that differs only in the size or family of its type, or that is a whole line in a size of its own.
 - A whole row of a ruled table, and first cells that differ in words and share a look.
+- An option within a sentence of prose with no slash beside it, a long paragraph in bold or colour, or a line that passes for a heading.
+- An underlined number between two others, in a column of labelled amounts.
 
-Nor is bold seen in a Type 3 font, which has no name. Chromium makes one for a font that has no bold of its own.
+Nor is bold seen in a Type 3 font, which has no name. Chromium makes one for a font that has no bold of its own, and for Nimbus and P052.
 
 **Tests.** The choices in `test_printed_pages_are_read_as_they_were_written`, and `test_a_choice_in_bold_type_is_marked`.
-`test_a_choice_in_larger_type_is_marked` and `test_a_chosen_row_of_a_ruled_table_is_marked` are expected to fail.
+`test_a_choice_in_larger_type_is_marked`, `test_a_choice_within_a_sentence_of_prose_is_marked` and `test_a_chosen_row_of_a_ruled_table_is_marked` are expected to fail.

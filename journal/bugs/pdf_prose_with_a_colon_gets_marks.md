@@ -1,6 +1,6 @@
-# Stress in a PDF's prose gets marks
+# Stress in a PDF's prose got marks
 
-Status: kept by choice
+Status: fixed
 
 A tester, a model, found it in commit 9d86f1a1, before any release had it.
 
@@ -8,7 +8,6 @@ A tester, a model, found it in commit 9d86f1a1, before any release had it.
 
 **Cause.** [The first fix for choices](a-choice-is-shown-only-by-its-look.md) took any such line for a form's question.
 
-**Why it stays.** We built a reader that told sentences from answers, and it [left choices unmarked](../marking-a-pdf-s-looks.md). A needless mark is the lesser error.
-So stress is now always marked, with a colon or without. The mark is true, since it names only the look. Prose in one look gets none, nor do headings in a size of their own.
+**Fix.** We first marked all stress, which [broke the rule for prose](pdf_ordinary_prose_and_ruled_tables_get_marks.md). Now what follows a label in a paragraph is prose if it is a sentence.
 
-**Test.** The prose in `test_printed_pages_are_read_as_they_were_written` must have no mark.
+**Test.** `test_ordinary_prose_and_ruled_tables_get_no_mark`.

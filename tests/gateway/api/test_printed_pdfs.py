@@ -65,12 +65,12 @@ def has_only(*parts):
 
 def prose(printer, random):
     parts = [words(random, count) for count in (3, 50, 2, 40)]
-    title, first, middle, rest = parts
+    title, first, stressed, rest = parts
     size = random.randint(8, 13)
     yield (
         [
             printer.line(*map(printer.bold, title.split()), size=20),
-            printer.line(first, middle, rest, size=size),
+            printer.line(first, printer.underlined(stressed), rest, size=size),
         ],
         reads(*parts),
     )
@@ -148,10 +148,7 @@ def forms(printer, random):
     entries = [(name, amount(random)) for name in ("Income", "Debts")]
 
     def check(text):
-        assert re.sub(rf"{re.escape(FRAMED)}|\[Underlined: |\]", "", text).split() == [
-            *entries[0],
-            *entries[1],
-        ]
+        assert text.replace(FRAMED, "").replace("]", "").split() == [*entries[0], *entries[1]]
 
     yield [printer.line(name, printer.entry(value)) for name, value in entries], check
     options = random.sample(["No", "Yes", "Single", "Married"], 3)
@@ -171,6 +168,14 @@ def choices(printer, random):
             blocks.append(printer.line(question, shown, size=random.randint(9, 13)))
             parts += question, between.join(f"{mark}{each}]" if each == chosen else each for each in options)
         yield blocks, reads(*parts)
+        # A label gets no mark. What follows one may be an option, with the next on the line under it.
+        name, value = words(random, 2), amount(random)
+        labelled = [
+            printer.line(look("Name:"), name),
+            printer.line("Name:", look(name)),
+            printer.line("Due", look(value)),
+        ]
+        yield labelled, reads("Name:", name, "Name:", f"{mark}{name}]", "Due", f"{mark}{value}]")
         options = random.sample(["Single", "Married", "I would rather not say"], 3)
         chosen = random.choice(options)
         listed = [look(each) if each == chosen else each for each in options]
@@ -243,11 +248,7 @@ def numbers(printer, random):
     yield [printer.line("Give 50", printer.symbol(key) + "g", "daily")], reads(f"Give 50 {letter}g daily")
     yield [printer.line(printer.large("$19"), "buys 12 500 ml")], reads("$19 buys 12 500 ml")
     rows = [[name, str(random.randrange(100, 999))] for name in ("Sales", "Costs", "Profit")]
-    # The line over the total is an underline if it lies close enough.
-    yield (
-        [printer.sum(rows)],
-        lambda text: reads(*map(" ".join, rows))(text.replace(f"[Underlined: {rows[1][1]}]", rows[1][1])),
-    )
+    yield [printer.sum(rows)], reads(*map(" ".join, rows))
 
 
 def formulas(printer, random):
@@ -270,7 +271,7 @@ def formulas(printer, random):
         rows = "<tr><td>125<tr><td style='border-bottom: 1px solid'>250<tr><td>375"
         yield (
             [f"<table style='border-collapse: collapse; font: 10pt sans-serif'>{rows}</table>"],
-            reads("125 [Underlined: 250] 375"),
+            reads("125 250 375"),
         )
 
 
@@ -375,8 +376,18 @@ def test_the_choices_of_common_forms_are_marked(browser, look, name):
         "Reply: _I will not be able to come_ / I will come",
         "Reply: _I will not be able to come_ I will come",
         "Smoker?\n_Yes_\nNo",
+        "Smoker: _Yes_\nNo",
+        "None _1_",
         "Smoker? Yes/_No_/Sometimes",
+        "Smoker?\n_yes_\nno",
+        "Rooms\n1\n_2_\n3",
+        "Mr\nMrs\n_Other:_",
         # These have the shape of running prose.
+        f"{words(Random(1), 30)}? _Yes_ No If so, say when.",
+        f"{words(Random(1), 30)}? _yes_ no. If so, say when.",
+        f"{words(Random(1), 30)} 1 2 _3_ 4",
+        f"{words(Random(1), 30)}. _agree_ disagree",
+        "by post to my home every single month\n_by email to the address given above_\nby telephone",
         "a) do you smoke at home? _yes_ no\nb) do you smoke at work? yes _no_",
         "Do you smoke? _Yes_ No If so, say what.\nDo you drink? Yes _No_ If so, say what.",
         f"{words(Random(1), 30)} and I _do_ / do not agree that the {words(Random(2), 30)}.",
@@ -402,3 +413,70 @@ def test_a_chosen_row_of_a_ruled_table_is_marked(browser):
     pages = [[printer.table(rows, [70] * 2, 10, True, "left", [(n, 0), (n, 1)])] for n in (1, 2)]
     first, second = (each.split()[2:] for each in pdf_text._pages(printer.print(pages)))
     assert first != second
+
+
+LEASE = "The tenant shall pay the rent on the fifth day of each month and keep the rooms in good order. "
+
+
+def read_from_typst(folder, *pages):
+    file = Typst(folder).print([[f"#[{each}]"] for each in pages])
+    return [" ".join(each.split()[2:]) for each in pdf_text._pages(file)]
+
+
+def test_a_fraction_of_symbols_with_small_letters_keeps_its_bar(tmp_path):
+    read = read_from_typst(tmp_path, '$ "Na"/"K" $', '$ (3 "Hb")/100 $', 'Let $overline("Re")$ be 3.')
+    assert read == ["[Na over K]", "[3 Hb over 100]", "Let [Bar over: Re] be 3."]
+
+
+def test_an_italic_letter_that_hangs_over_the_next_strikes_nothing_out(tmp_path):
+    read = read_from_typst(tmp_path, "They agreed (see _Wolf_).", "Let _f_(_x_) be 3.")
+    assert not [each for each in read if CROSSED in each]
+
+
+def test_each_part_of_a_power_keeps_its_mark(tmp_path):
+    [read] = read_from_typst(tmp_path, "About 10#super(typographic: false)[#strike[3] #underline[4]] cells.")
+    assert read == f"About 10^{{{CROSSED}3] [Underlined: 4]}} cells."
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "Smoker #table(columns: 2, {}) Status #table(columns: 2, {})",
+        "#rect[Smoker #table(columns: 2, {}) Status #table(columns: 2, {})]",
+        "#table(columns: 2, table.cell(colspan: 2)[Smoker], {}, table.cell(colspan: 2)[Status], {})",
+    ],
+)
+def test_the_left_options_of_separate_questions_are_no_column_of_headings(tmp_path, form):
+    [read] = read_from_typst(tmp_path, form.format("underline[Yes], [No]", "underline[Married], [Alone]"))
+    assert read == "Smoker [Underlined: Yes] No Status [Underlined: Married] Alone"
+
+
+def test_ordinary_prose_and_ruled_tables_get_no_mark(tmp_path):
+    level = "stroke: (_, y) => (bottom: .5pt)"
+    read = read_from_typst(
+        tmp_path,
+        f"{LEASE * 2} See _Bleak House_ for *that*. Note: it is #underline[long]. Why? It is _old_. {LEASE}",
+        f'{LEASE * 2} Ask at #text(blue, underline("https://example.org/rent")) today. {LEASE}',
+        f"*1. Rent*\n\n{LEASE * 4}\n\n*2. Notice*\n\n{LEASE * 4}\n\nShe _never_ gave it.",
+        f"{LEASE * 4}\n\n#emph[{LEASE * 4}]\n\n{LEASE * 4}",
+        f'#set page(numbering: "1"); #text(rgb("#333333"))[{LEASE * 6}]',
+        f"#set page(header: emph[The lease]); {LEASE * 6}",
+        "#table(columns: 2, fill: (_, y) => if y == 1 { silver }, [A], [B], [Ann], [], [Bob], [x])",
+        "#table(columns: 2, table.cell(colspan: 2)[*Sales*], [*2023*], [*2024*], [10], [12])",
+        "#table(columns: 2, [*Food*], [1], [*Room*], [], [*Staff*], [3])",
+        "#table(columns: 4, [*Name*], [Ann], [*Town*], [Leeds], [*Role*], [Clerk], [*Team*], [Sales])",
+        f"{LEASE} #table(columns: 2, {level}, [*Item*], [*Sum*], [Tea], [3], [Cake], [4])",
+        f"{LEASE} #table(columns: 2, inset: 3pt, {level}, [Item], [Sum], [Tea], [3], [Cake], [])",
+    )
+    assert not [each for each in read if "[" in each]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stress looks the same")
+def test_a_choice_within_a_sentence_of_prose_is_marked(tmp_path):
+    [read] = read_from_typst(tmp_path, f"{LEASE} I #underline[accept] or decline the offer. {LEASE}")
+    assert "[" in read
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A list of options looks the same")
+def test_the_head_of_a_table_of_one_column_gets_no_mark(tmp_path):
+    assert read_from_typst(tmp_path, "#table([*Name*], [Ann], [Bob])") == ["Name Ann Bob"]

@@ -103,6 +103,9 @@ class _Pixels:
         """With gaps of up to twice that filled."""
         return ~(~self).solid(x, y)
 
+    def row(self, y: int) -> int:
+        return self.rows[min(max(bisect_right(self._grid.heights, y), 1), len(self.rows)) - 1]
+
     def meets(self, box: Box) -> bool:
         columns = (1 << max(box.right, 0)) - (1 << max(min(box.left, box.right), 0))
         first, end = (
@@ -187,6 +190,12 @@ class Ink:
 
     def divides(self, box: Box) -> bool:
         return not self.blank and self._columns.meets(box)
+
+    def wall(self, x: int, y: int) -> int:
+        """Where the nearest upright rule on the left of that place ends, or 0 if there is none."""
+        if self.blank:
+            return 0
+        return (self._columns.row(y) & (1 << max(x, 0)) - 1).bit_length()
 
     def is_ruled(self, x: int, top: int, bottom: int) -> bool:
         """Whether a level rule passes there."""

@@ -8,15 +8,15 @@ Raised and lowered letters are marked as in TeX.
 import re
 import unicodedata
 from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from copy import copy
 from dataclasses import dataclass, replace
 from itertools import accumulate, groupby, islice, pairwise
-from operator import attrgetter, itemgetter
+from operator import attrgetter
 from statistics import median
 
-from hearthnet.gateway.api.pdf_ink import Box, Ink
+from hearthnet.gateway.api.pdf_ink import Box
 
 HIDDEN = "[Hidden text is left out]"
 DRAWING = "[Drawing]"
@@ -62,11 +62,13 @@ class Word:
     loose: bool = False
     """Whether it has no baseline of its own, as a drawing has none."""
     order: int = 0
+    run: int = 0
+    """The number of its unbroken run of letters, which may be several words if its look changes."""
     look: frozenset[str] = frozenset()
     """Its colour, its ground's, and its stresses, each as a mark would name it."""
 
 
-class _Cell:
+class Cell:
     def __init__(self, first: Word, *others: Word) -> None:
         self.words, self.main, self.left, self.right = [first], first, first.left, first.right
         self.text, self.down = "", 0.0
@@ -133,7 +135,8 @@ class _Cell:
             else:
                 parts.append((script, [word]))
         text, last = "", main
-        for mark, alike in groupby(parts, lambda part: max(each.mark for each in part[1])):
+        # A power's mark stands around it if all its words have the same, and otherwise within it.
+        for mark, alike in groupby(parts, lambda part: _common_mark(part[1])):
             for at, (script, words) in enumerate(alike):
                 word = words[0]
                 gap = (word.left - last.right) / min(main.size, max(word.size, last.size))
@@ -142,12 +145,18 @@ class _Cell:
                 )
                 spaces = (word.spaced or gap > 0.2 if script else apart or gap < -1) + (gap > _DOUBLE)
                 if not (word.text == HIDDEN and text.endswith(HIDDEN)):
-                    inner = script and _Cell(*(replace(each, mark="") for each in words)).spell()
+                    inner = (
+                        script and Cell(*(replace(each, mark="") if mark else each for each in words)).spell()
+                    )
                     text += " " * spaces * bool(text) + mark * (not at)
                     text += f"{script}{{{inner}}}" if script else word.text
                 last = words[-1]
             text += "]" * bool(mark)
         return text
+
+
+def _common_mark(words: list[Word]) -> str:
+    return words[0].mark * all(each.mark == words[0].mark for each in words)
 
 
 def is_backwards(text: str) -> bool:
@@ -158,8 +167,15 @@ def one_line(words: list[Word]) -> str:
     return " ".join(page_text(words).split())
 
 
-def page_text(words: list[Word], ink: Ink | None = None) -> str:
-    """`words` are in the order of their drawing. Without the page's ink, rules and looks don't count."""
+def page_text(
+    words: list[Word],
+    divides: Callable[[Box], bool] = lambda _: False,
+    mark: Callable[[list[list[Cell]]], None] = lambda _: None,
+) -> str:
+    """`words` are in the order of their drawing.
+
+    `divides` tells whether a rule runs down through a place, and `mark` may add marks to the rows.
+    """
     if not words:
         return ""
     usual = median([each.size for each in words])
@@ -169,13 +185,12 @@ def page_text(words: list[Word], ink: Ink | None = None) -> str:
         if len(lines) > 1:  # It is a drop capital.
             first = min(lines, key=attrgetter("base"))
             capital.base, capital.size, capital.right = first.base, first.size, first.left
-    cells = list(_cells(words, ink.divides if ink else lambda _: False))
+    cells = list(_cells(words, divides))
     for cell in cells:
         cell.text, cell.down = cell.spell(), cell.main.base
     _unfold(cells)
     rows, written = _rows(cells), []
-    if ink:
-        _mark_looks(rows, ink)
+    mark(rows)
     column = _scale(rows, words)
     for row in rows:
         line = ""
@@ -190,72 +205,8 @@ def page_text(words: list[Word], ink: Ink | None = None) -> str:
     return spelt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def _mark_looks(rows: list[list[_Cell]], ink: Ink) -> None:
-    """Marks each word for what its look has beyond the plainest of its line's size, or beyond its table's.
-
-    A form may show a choice by its look alone, and nothing tells that from stress. So both are marked.
-    """
-    sizes = {cell: round(min(each.main.size for each in row)) for row in rows for cell in row}
-    usual = Counter(word.look for cell in sizes for word in cell.words if word.look)
-    if len(usual) < 2:
-        return
-    looks = defaultdict[int, set[frozenset[str]]](set)
-    for cell, size in sizes.items():
-        looks[size].update(word.look for word in cell.words)
-    ranked = sorted(
-        usual, key=lambda look: (len(look.intersection(STRESSES)), BLACK not in look, -usual[look])
-    )
-    plain = {size: next(filter(some.__contains__, ranked), frozenset()) for size, some in looks.items()}
-    styles = _table_styles(rows, ink)
-    for cell, size in sizes.items():
-        for word in cell.words:
-            if not word.mark and (more := word.look - plain[size] - styles[cell]):
-                word.mark = f"[{', '.join(sorted(more))}: "
-        if any(word.mark for word in cell.words):
-            cell.text = cell.spell()
-
-
-def _table_styles(rows: list[list[_Cell]], ink: Ink) -> dict[_Cell, frozenset[str]]:
-    """The look that a ruled table gives a cell: that of its whole row, or of a first column of headings."""
-    bands, above = list[list[_Cell]](), list[_Cell]()  # What stands between one level rule and the next.
-    for row in filter(
-        None, ([cell for cell in row if any(each.look for each in cell.words)] for row in rows)
-    ):
-        if not above or _is_ruled(above, row, ink):
-            bands.append([])
-        bands[-1] += (above := row)
-    styles, heads = defaultdict[_Cell, frozenset[str]](frozenset), []
-    for band in bands:
-        edge = min(cell.right for cell in band)
-        if len(first := [cell for cell in band if cell.left < edge]) < len(band):
-            styles |= dict.fromkeys(band, whole := _shared(band))
-            heads.append((_shared(first) - whole, first))
-    for look, run in groupby(heads, itemgetter(0)):
-        column = [first for _, first in run]
-        if (
-            len({first[0].text for first in column}) > 1
-        ):  # Options are the same in each row, and headings are not.
-            styles |= {cell: styles[cell] | look for first in column for cell in first}
-    return styles
-
-
-def _is_ruled(upper: list[_Cell], lower: list[_Cell], ink: Ink) -> bool:
-    """Whether a rule lies between two lines. Unlike an underline, it sticks out, or lies well down."""
-    main, bottom = upper[0].main, int(lower[0].main.base)
-    return any(
-        ink.is_ruled(int(x), int(top), bottom)
-        for line, top in ((upper, main.base), (lower, main.base + _SPACE * main.size))
-        for x in (line[0].left - 2, line[-1].right + _DOUBLE * main.size)
-    )
-
-
-def _shared(cells: list[_Cell]) -> frozenset[str]:
-    """What the looks of all their words have."""
-    return frozenset.intersection(*{word.look for cell in cells for word in cell.words if word.look})
-
-
-def _rows(cells: list[_Cell]) -> list[list[_Cell]]:
-    rows, apart = list[list[_Cell]](), list[list[_Cell]]()
+def _rows(cells: list[Cell]) -> list[list[Cell]]:
+    rows, apart = list[list[Cell]](), list[list[Cell]]()
     for cell in sorted(cells, key=attrgetter("down", "main.order")):
         if cell.main.alone:
             apart.append([cell])
@@ -266,25 +217,25 @@ def _rows(cells: list[_Cell]) -> list[list[_Cell]]:
     return [sorted(row, key=attrgetter("left")) for row in sorted(rows + apart, key=lambda row: row[0].down)]
 
 
-def _cells(words: list[Word], divides: Callable[[Box], bool]) -> Iterator[_Cell]:
+def _cells(words: list[Word], divides: Callable[[Box], bool]) -> Iterator[Cell]:
     """A narrow gap ends a cell too, if it has a rule in it, or the next word is in line with another cell."""
 
-    def is_ruled(cell: _Cell, word: Word) -> bool:
+    def is_ruled(cell: Cell, word: Word) -> bool:
         middle = int(word.base - word.size / 3)
         return word.left > cell.right + 1 and divides(
             Box(int(cell.right), middle, int(word.left) + 1, middle + 1)
         )
 
     # What was drawn in one go stays together, or a tall formula's parts would join the lines around it.
-    phrases: list[_Cell] = []
+    phrases: list[Cell] = []
     for word in sorted(words, key=attrgetter("order")):
         cell = phrases[-1] if phrases and phrases[-1].main.order else None
         goes_on = cell and cell.is_level(word, word.left) and word.left > cell.right - word.size
         if cell and (goes_on or cell.is_shifted(word)) and not is_ruled(cell, word):
             cell.add(word, len(cell.words))
         else:
-            phrases.append(_Cell(word))
-    cells, bands = [], defaultdict[int, list[_Cell]](list)
+            phrases.append(Cell(word))
+    cells, bands = [], defaultdict[int, list[Cell]](list)
     for phrase in sorted(phrases, key=attrgetter("left")):
         main, band = phrase.main, int(phrase.main.base) // _BAND
         near = [
@@ -308,21 +259,21 @@ def _cells(words: list[Word], divides: Callable[[Box], bool]) -> Iterator[_Cell]
         for at, (gap, word) in enumerate(zip(gaps, cell.words[1:], strict=True), 1):
             wide = gap > (_DOUBLE if word.spaced else min(max(_SPACE, 2 * usual), 0.5))
             if wide and not lines.isdisjoint(_sides(word.left, word.right)):
-                yield _Cell(*cell.words[start:at])
+                yield Cell(*cell.words[start:at])
                 start = at
-        yield _Cell(*cell.words[start:])
+        yield Cell(*cell.words[start:])
 
 
 def _sides(left: float, right: float) -> list[tuple[int, int]]:
     return list(enumerate(map(round, (left, (left + right) / 2, right))))
 
 
-def _unfold(cells: list[_Cell]) -> None:
+def _unfold(cells: list[Cell]) -> None:
     """Where prose goes on at the head of another column, that column is moved under the first.
 
     A form's questions may be drawn before its answers too, and those must stay side by side.
     """
-    drawn: list[_Cell] = []  # Each line that was drawn in one go.
+    drawn: list[Cell] = []  # Each line that was drawn in one go.
     for cell in sorted((each for each in cells if each.main.order), key=attrgetter("main.order")):
         if drawn and abs(cell.down - drawn[-1].down) < cell.main.size / 2 and cell.left > drawn[-1].left:
             drawn[-1].right, drawn[-1].text = cell.right, drawn[-1].text + cell.text
@@ -342,7 +293,7 @@ def _unfold(cells: list[_Cell]) -> None:
                 cell.down += (foot - top) * moved
 
 
-def _prose(cells: list[_Cell]) -> list[_Cell]:
+def _prose(cells: list[Cell]) -> list[Cell]:
     """The long lines that run on into the next: that begins in lower case, or both fill their column."""
     return [
         line
@@ -357,7 +308,7 @@ def _prose(cells: list[_Cell]) -> list[_Cell]:
     ]
 
 
-def _scale(rows: list[list[_Cell]], words: list[Word]) -> dict[float, int]:
+def _scale(rows: list[list[Cell]], words: list[Word]) -> dict[float, int]:
     """The column for each side of a cell. It grows with the place, so what is apart stays apart."""
     places = sorted({side for row in rows for cell in row for side in (cell.left, cell.right)})
     widths = [(each.right - each.left) / len(each.text) for each in words if each.text[0] != "["]

@@ -7,6 +7,7 @@ underlines, which are a part of their words' looks.
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from statistics import median
 from typing import Generic, TypeVar
 
@@ -32,9 +33,12 @@ _REACH = 0.6
 _UNDER, _AXIS = 0.4, 0.1
 # The largest bullet, and the highest frame that singles out words in a line.
 _BULLET, _FRAME = 0.55, 3
+# The height of a capital letter, and how much longer than its words an underline may be.
+_CAPITAL, _SPARE = 0.7, 2
 # In pixels: how far apart two areas are that only a rule divides, and the height of a band of the page.
 _ADJACENT, _BAND = 4 * THIN, 32
-_WORDY = re.compile(r"^[^[]*?([A-Za-z]{4}|[A-Z][a-z])")
+_WORDY = re.compile(r"^[^[]*?[A-Za-z]{4}")
+_LETTERS = re.compile(r"^[^[]*?[A-Za-z]{2}")
 
 
 class _Bands(Generic[T]):
@@ -61,6 +65,8 @@ class Marks:
             self._add(word)
         if ink.blank:
             return
+        for line in ink.lines if any(UNDERLINED in each.look for each in words) else ():
+            self._rule_out(line)
         bars = [bar for bar in sorted(ink.bars, key=lambda bar: bar.width) if self._stack(bar)]
         shapes = [box for box in ink.shapes() if not any(bar.grown(2, 2).holds(box) for bar in bars)]
         wholes = _Bands[Box]()
@@ -77,6 +83,32 @@ class Marks:
 
     def _near(self, box: Box) -> list[Word]:
         return [each for each in self._bands.near(box) if each.text]
+
+    def _rule_out(self, line: Box) -> None:
+        """It is no underline if it is a rule under a whole row, a filled blank, or the line of a sum."""
+        near = self._near(line.grown(0, _BAND))
+        row = [each for each in near if each.look and -2 < line.top - each.base < _UNDER * each.size]
+        row.sort(key=lambda each: each.left)
+        if not (over := [each for each in row if line.left < (each.left + each.right) / 2 < line.right]):
+            return
+        ink, size, at = around([each.ink for each in over]), over[0].size, row.index(over[0])
+        figures = all(each.text[-1].isdigit() for each in over)
+        last = row[at - 1].text[-1] if at and over[-1] is row[-1] else ""
+        entered = last == ":" or (figures and last.isalpha())
+        column = {
+            each.base > line.top
+            for each in self._near(line.grown(0, int(2 * size)))
+            if each.text[-1].isdigit()
+            and abs(each.ink.right - ink.right) < size / 4
+            and -size * 1.5 < each.ink.shares(ink)[1] < 0
+        }
+        # A list of options that are numbers has true underlines, and nothing else in its rows.
+        summed = figures and len(column) == 2 and (at or line.top - over[0].base > _AXIS * 1.5 * size)
+        wide = line.width - ink.width > _SPARE * size
+        cells = any(b.left - a.right > size for a, b in pairwise(over))
+        if (over == row and (wide or cells)) or (wide and entered) or (summed and (not at or entered)):
+            for each in over:
+                each.look -= {UNDERLINED}
 
     def _stack(self, bar: Box) -> bool:
         """Makes one word of a bar and those under and over it, if they fit it as in a fraction or a root."""
@@ -118,7 +150,11 @@ class Marks:
             and 0 < upper.top - each.ink.bottom < size
             for each in self._near(upper.grown(0, _BAND))
         )
-        if over and not root and (on_axis or (centred and sums and in_one_go and not listed)):
+        # A fraction's bar is about as far from both its parts, and an underline hugs the upper.
+        drop = y - max((each.base for each in over), default=y)
+        hugs = min(each.base - _CAPITAL * each.size for each in under) - y > 1.5 * drop
+        underline = hugs and any(_LETTERS.search(each.text) for each in over)
+        if over and not root and (on_axis or (centred and sums and in_one_go and not (listed or underline))):
             text, base, loose = f"[{one_line(over)} over {one_line(under)}]", y + size / 4, True
             line = (
                 each for each in ends if whole.top < each.base - each.size / 3 < whole.bottom + each.size / 3
@@ -233,6 +269,8 @@ def _mark_overlaps(words: list[Word]) -> None:
             # A letter that is raised or lowered may be tucked in further.
             least = 0.6 if abs(word.base - other.base) > small.size / 8 else 0.2
             if width <= least * small.size or 2 * height <= lowest or "\u2044" in word.text + other.text:
+                continue
+            if word.run and word.run == other.run:  # An italic f hangs over what follows it.
                 continue
             if word.text == other.text and abs(word.left - other.left) < small.size / 4:
                 other.text = ""

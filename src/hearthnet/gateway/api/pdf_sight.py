@@ -9,7 +9,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 from ctypes import addressof, c_double, c_ubyte, c_uint
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache, partial
 from itertools import groupby, pairwise, product
 from operator import attrgetter, itemgetter, sub
@@ -221,7 +221,7 @@ class Sight:
             a[0].turn and a[0].turn == b[0].turn and abs(a[0].base - b[0].base) < 2 for a, b in pairwise(runs)
         )
         """Whether a turned line is in pieces, as in a table."""
-        for run in runs:
+        for number, run in enumerate(runs, 1):
             word = self._word(run, "")
             place = Box(
                 int(word.left),
@@ -252,7 +252,7 @@ class Sight:
                     each.look = look
                     kinds.append((hit, not hit and any(bar.holds(each.ink) for bar in roofs), look))
             for (hit, _, _), some in groupby(zip(kinds, run, strict=True), itemgetter(0)):
-                yield self._word([each for _, each in some], CROSSED * hit)
+                yield replace(self._word([each for _, each in some], CROSSED * hit), run=number)
 
     def _is_crossed(self, letter: Letter) -> bool:
         cos, sin = math.cos(math.radians(letter.turn)), math.sin(math.radians(letter.turn))

@@ -21,6 +21,7 @@ from pypdfium2 import raw
 
 from hearthnet.gateway.api.pdf_fonts import UNKNOWN, Fonts
 from hearthnet.gateway.api.pdf_lines import DRAWING, HIDDEN, is_backwards, page_text
+from hearthnet.gateway.api.pdf_looks import mark_looks
 from hearthnet.gateway.api.pdf_marks import Marks
 from hearthnet.gateway.api.pdf_notes import Notes
 from hearthnet.gateway.api.pdf_sandbox import confine
@@ -139,7 +140,8 @@ def _text(sight: Sight, notes: Notes, number: int) -> str:
         "[Right-to-left words may be out of order]": backwards,
         "[Turned words may be out of order]": sight.turned,
     }
-    text = page_text(notes.entries(sight, Marks(sight.words, sight.ink, sight.whole).words()), sight.ink)
+    words = notes.entries(sight, Marks(sight.words, sight.ink, sight.whole).words())
+    text = page_text(words, sight.ink.divides, lambda rows: mark_looks(rows, sight.ink))
     return "\n".join((text, *notes.comments(sight), *(mark for mark in marks if marks[mark])))
 
 

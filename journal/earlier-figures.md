@@ -47,9 +47,28 @@ answer was complete and right.
 
 [The journal](cost-of-the-fixes.md) has the other figures of those runs, and what they leave out.
 
+## 0.7.0 on 118 machines
+
+One run of `636cd961` on seed 7603, by [the manual's method](../docs/performance.md#the-peak-at-full-size), but with the relays on 54 machines of four cores. Service returned 18.4 s after the power cut, and one query ended 0.7 s late.
+Cache hits were 83%, and colluders read 10% of conversations.
+
+| Stretch | Complete and right | Median | p99 | The load's lag, p99 |
+|---|---|---|---|---|
+| Minutes 2 and 3, while the first cheats are caught | 99.96% | 0.34 | 1.83 | 0.05 |
+| All after that, but for the two outages, 15 s before each and 30 s after | 99.994% | 0.38 | **2.23** | 0.16 |
+| ... up to the first outage | 99.991% | 0.37 | 1.92 | 0.09 |
+| ... the 30 s around an epoch's turn | 99.98% | 0.36 | 1.89 | 0.18 |
+| ... the 30 s after a machine of relays is destroyed | 100% | 0.37 | 1.96 | 0.07 |
+| ... the minute after the next turn, which redraws every aged text's slots | 99.999% | 0.44 | **2.81** | 0.49 |
+| ... the next 3.5 minutes, while the slots move | 99.994% | 0.37 | 2.35 | 0.18 |
+| A site with 500 hosts and 30 relays is cut off for 40 s: other users, until 30 s after | 100% | 0.55 | 4.32 | 0.66 |
+| From 30 to 95 s after that heal, all users | 99.99% | 0.41 | 2.37 | 0.07 |
+| A third of the relays lose power for 30 s | Refused, once leases lapse | | | |
+| From 30 to 60 s after they are started again | 100% | 0.35 | 2.52 | 0.10 |
+
 ## 0.7.0's first run on 118 machines
 
-One run of `df1e2b76` on seed 7502, by [the manual's method](../docs/performance.md#the-peak-on-118-machines), but probably without compiled bytecode. Service returned 24.7 s after the power cut.
+One run of `df1e2b76` on seed 7502, by [the manual's method](../docs/performance.md#the-peak-at-full-size), but probably without compiled bytecode. Service returned 24.7 s after the power cut.
 
 | Stretch | Complete and right | Median | p99 | The load's lag, p99 |
 |---|---|---|---|---|
@@ -87,7 +106,7 @@ and with other traffic. Several miss their targets. Without main memory, or with
 
 ## 0.5.0 on 118 machines
 
-One run of `f977e748` on seed 7405, by [the manual's method](../docs/performance.md#the-peak-on-118-machines). Its faults came four to five minutes later, so the second turn fell between its outages.
+One run of `f977e748` on seed 7405, by [the manual's method](../docs/performance.md#the-peak-at-full-size). Its faults came four to five minutes later, so the second turn fell between its outages.
 
 | Stretch | Complete and right | Median | p99 |
 |---|---|---|---|

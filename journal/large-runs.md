@@ -169,7 +169,7 @@ Neither shows the late blocks, and 151 real seats at the peak's two thirds of a 
 **The question.** With seats that are no longer misled by their first heartbeats, gateways that walk their rosters less, and compiled bytecode, is service back within 15 s at full size, and is the redraw's minute as quick as calm?
 Smaller runs have a fifth of the load and no redraw. So this is `peak` on its 118 machines, with the same faults and a fresh seed, after `miniature` had passed every check on one machine.
 
-**The answer is no to both,** from one run of `636cd961` on seed 7603, for 330 core-hours. [The manual](../docs/performance.md#the-peak-on-118-machines) has the stretches.
+**The answer is no to both,** from one run of `636cd961` on seed 7603, for 330 core-hours. [Its figures](earlier-figures.md#070-on-118-machines) have the stretches.
 The runs differ in seed, machines, bytecode and three hours of other changes, so no column shows one change's gain.
 
 | | `df1e2b76` | `636cd961` |
@@ -210,4 +210,38 @@ This is `calm` with `--profile peak-ram`, on the first changes for speed. It als
 ## The peak of 0.8.0
 
 **The question.** With this release's caches, routing and return, does the whole peak keep every promise through its three faults? Is p99 1.4 s in calm and 1.7 outside the outages, and is service back within 15 s with no late ending?
-Smaller runs have neither its rare texts nor its 151 loaded seats. This is `peak` on its 118 machines with a fresh seed, and relays log each step of their return.
+Smaller runs have neither its rare texts nor its 151 loaded seats. This is `peak` with a fresh seed, and relays log each step of their return.
+
+**A first try was lost** before its records were gathered, with the machine that drove it. 118 machines could then not be had, so the relays got 27 of eight cores in place of 54 of four. The destroyed machine therefore had 11 relays, and not 5.
+
+**The answer is no to each, though narrowly for p99 and the return,** from one run of `04fc86be` on seed 8902, for 325 core-hours. [The manual](../docs/performance.md#the-peak-at-full-size) has the stretches, and [another page](where-the-time-goes.md#the-whole-peak-04fc86be) the phases.
+The runs differ in seed, machines and the benchmark's mended texts, so no column shows a change's own gain.
+
+| | 0.7.0, `636cd961` | `04fc86be` | Target |
+|---|---|---|---|
+| p99 up to the first outage | 1.92 | 1.54 | 1.4 |
+| p99 outside the outages | 2.23 | 1.72 | 1.7 |
+| p99 in the redraw's minute | 2.81 | 2.11 | |
+| Seconds from the restart to the first three blocks | 11.5, 12.3, 15.8 | 8.7, 10.4, 12.3 | |
+| ... until the check finds service back | 18.4 | 15.1 | 15 |
+| Queries that ended late | 1 | **69** | 0 |
+| The busiest user's queries that waited over 8 s, outside outages | 548 | 1 | |
+| Conversations that colluders read, % | 10 | **13** | No more |
+| The median machine of gateways in calm, % busy | 34 | 35 | |
+
+**Colluders read more because [complaints at doors are gone](deleting-complaints.md),** we think. The release before those had 13.5%.
+
+| Seconds from the restart: half, 90% and the last of the relays | |
+|---|---|
+| A restarted one has read its store | 3.2, 4.7, 5.8 |
+| A seat may vote, after its roll call | 7.5, 8.4, 8.7 |
+| Has the first block | 8.7, 8.8, 19.3 |
+| Has the third | 12.5, 12.6, 19.4 |
+
+Refusals turned from `no_committee_majority` to `no_jury` at 10 s, while hosts proved that they were present, and the last refused query was sent at 13 s. The load's processes then ran up to 4 s behind, and the check waits for a first token.
+
+**The late endings are worse than before, and all are the cut-off site's.** Its three machines had 975 gateways each in eight processes, and 25 in their own. The cut itself doubled those processes' CPU. After the heal they took 4 to 8 cores, against about 2 in calm.
+The quickest machine was back to normal in 25 s, with no late query. The other two were half busy in calm, took 55 s, and had all 69: up to 5.1 s late, and nearly all as `deadline_exceeded`. None was at a gateway with its own process.
+So a return costs a gateway about 0.15 s more of CPU, which one user would not notice. We guess that it is the scouts' handshakes and the blocks that they bring, and did not profile it. In 0.7.0's run the same minute had a p99 of 2.4 s, and here 4.2, so **a regression is not ruled out.**
+
+**The heavy user's bad minute did not come back.** The busiest gateway sent 29 queries a second, with a p99 of 1.66 s. Such a gateway had [no CPU left](where-the-time-goes.md#the-missing-hits-6c503345) in the calm run, and now writes its streams less often. Its machine may also have been quicker.

@@ -277,13 +277,55 @@ This is one run of `calm` with `peak-ram`, on seed 8803, for 164 core-hours. The
 Later turns at their homes have a p99 of 0.64 s, so first turns are nine tenths of the slowest hundredth. Of those slowest, 46% met a colluder, and 38% had a text that is not listed. No pin was refused, and what hosts evicted had been idle for 220 s.
 The busiest user's gateway kept up on these machines, with a p99 of 1.02 s.
 
+## The whole peak: `04fc86be`
+
+This has all of 0.8.0's changes for speed. It is [one run of `peak`](large-runs.md#the-peak-of-080), with its faults. The table is of seconds 180 to 440, with one turn and one destroyed machine. The load was 0.05 s late at p99.
+
+| Added seconds | Typical (p45 to p55) | Mean up to p90 | Slowest 1%, mean | Their longest phase, % | p99 without it |
+|---|---|---|---|---|---|
+| The load's lag, and the gateway's queue and choice | 0.009 | 0.009 | 0.03 | 0 | 1.54 |
+| Detours, before the host that answers is asked | 0.009 | 0.013 | **0.76** | 41 | 1.21 |
+| That host's paths, there and back | **0.224** | 0.226 | 0.42 | 12 | 1.23 |
+| Fetching a listed text | 0.003 | 0.003 | 0.03 | 0 | 1.53 |
+| The host's queue | 0.014 | 0.019 | 0.19 | 5 | 1.47 |
+| Reading the conversation again | 0.072 | 0.072 | 0.26 | 17 | 1.41 |
+| Reading a prefix that others had sent | 0.013 | 0.015 | 0.47 | 24 | 1.40 |
+| A host slower or faster than the middling | 0.007 | 0.001 | -0.02 | 0 | 1.58 |
+| **All: p50, p90, p99 and p99.9** | **0.35** | **0.73** | **1.53** | **2.79** | |
+| **The limit: p50, p90 and p99** | 0.17 | 0.22 | 0.26 | | |
+
+| Share of the time, in % | Relays' 26 machines | Hosts' 24 | Gateways' 40 |
+|---|---|---|---|
+| Computing: the median machine, and the busiest | 42, 52 | 34, 47 | 35, 58 |
+| Some process waits for a core | 19, 37 | 7, 45 | 6, 28 |
+| Some process waits for the disk | 0.5, 1.3 | 0.3, 1.5 | 0.1, 0.2 |
+| One node sends, in KB a second | 331 | 6 | 3.5, of the busiest users' |
+| Ready, in seconds from the founding: half, 90%, the last | All by 77 | All by 77 | 292, 333, 352, with ageing |
+
+Hosts' emulated models spent 15% of their time reading prompts, 31% writing and 12% on audits. Hits were 81.4%. A median host had 16,100 tokens pinned, and evicted what had been idle for 38 s.
+
+| The query, and the host that answered | % of queries | Points of hits lost | p99 | % of the slowest hundredth | ... at `6c503345` |
+|---|---|---|---|---|---|
+| A first turn, at a host that has its text pinned | 26.3 | 0.9 | 1.55 | 27 | 13 |
+| ... at a host that is no slot of it | 0.2 | 0.1 | 3.6 | 4 | 32 |
+| ... at a slot that had no room to pin it | 0.1 | 0.1 | 8.8 | 5 | 7 |
+| ... with no listed text | 2.0 | 0.7 | 3.7 | 25 | 11 |
+| A later turn at its home, with its text pinned | 62.0 | **8.6** | 1.04 | 12 | 11 |
+| ... without | 6.1 | 1.1 | | 4 | 9 |
+| A later turn that moved to another host | 3.2 | 1.7 | | 23 | 16 |
+
+**Why the last were last.** No text was captured this time, whether by the fix or by the seed, and refused pins fell to a third. The median did not move, since caches now [trim more conversations and drop fewer](spreading-a-caches-losses.md).
+Users' p99 outside the outages was 1.5 to 2.0 s on 38 of the gateways' machines. The other two were the cut-off site's.
+
 ## What stands in the way
 
-| Of calm's p99 of 2.1 s | What limits it | The measurement |
-|---|---|---|
-| Reading a conversation again | A cache of 48,000 tokens, at hosts of uneven load. Doors count no later turn, and [no other measure of load](what-caches-can-reach.md) is safe from junk | 30% of the slowest. Knowing all loads takes 80 hosts from 0.91 to 0.77 s |
-| Reading a rare prefix | The sharing lot, and the rule against a draw by speed | 30% of the slowest |
-| Detours | 7.5% of queries meet a decline, and doors turn away 6%. Each earlier hedge gives colluders more to read | 27% of the slowest |
-| The paths' own tail | [Lying relays](keeping-routes.md). Both shares on every path would cure it, with a threshold of one | 8% of the slowest. Simulated, 0.73 s against 0.37 |
+Machines mostly wait, and the tail is six times the limit. No one phase is worth more than a third of a second of it.
 
-With main memory the first row mostly goes, and that profile has not run at this size.
+| Of calm's p99 of 1.53 s | Without it | What limits it |
+|---|---|---|
+| Detours | 1.21 | Colluders decline and stall, and [no one can take a gateway's word for that](deleting-complaints.md). Each earlier hedge [gives them more to read](hedging.md#readers-come-first) |
+| The paths | 1.23 | Three hops take 0.22 s, and [lying relays](keeping-routes.md) add a tail. [Quicker repairs](repairing-sooner.md) stayed out |
+| Reading a rare prefix | 1.40 | The sharing lot lists a text only after many users have sent it, which is what keeps private ones unlisted |
+| Reading a conversation again | 1.41 | A cache of 48,000 tokens, at hosts of uneven load. [No other measure of load](what-caches-can-reach.md) is safe from junk |
+
+Main memory removes the last row, most moves and all refused pins, and still leaves 1.17 s. So 1.0 s needs fewer colluders, or more for them to read.

@@ -125,8 +125,12 @@ for the second vote and switch followed by itself. That was one run, and is no t
 
 Not run: several machines, colluding relays on real processes, Windows, and a committee that is drawn. The last is tested on the state machine alone.
 
-**From 0.7.0 to 0.8.0,** the script ran under `e990cdb1` with `--quick --seed 1` and `--program`, once, on four shared cores. Of 21 nodes, three were late, two were off and two were killed in the switch.
-It gave 375 answers and no wrong one. 110 queries failed, the last 15.6 s after the switch. Verdicts went from 2 to 5, none was lost, and no honest host was banned.
+**From 0.7.0 to 0.8.0,** the script ran under `e990cdb1` with `--quick` and `--program`, on seeds 1 and 2 and four shared cores. Of 21 nodes, three were late, two were off and two were killed in the switch.
+They gave 375 and 460 answers, and no wrong one. 110 and 86 queries failed, the last 15.6 and 15.8 s after the switch. Each run had three more verdicts after it, none was lost, and no honest host was banned.
+
+**Nodes that miss a vote.** `tests/end_to_end/test_missed_votes.py` takes a club through a change of model, `private` and a switch of wire format, in a drawn order. At each, a relay and two hosts are off, resting, restored or short of disk.
+Seed 1, which CI runs, found [a relay that never joined again](bugs/a-switch-was-noted-before-it-was-durable.md). Seeds 1 and 3 to 5 have passed since that fix, and seed 2 before it. It has no gateways and no load.
+A host that is restored from its keys, with a retired model in its command, is refused and told which to name.
 
 ## A tester's findings
 

@@ -242,6 +242,9 @@ Refusals turned from `no_committee_majority` to `no_jury` at 10 s, while hosts p
 
 **The late endings are worse than before, and all are the cut-off site's.** Its three machines had 975 gateways each in eight processes, and 25 in their own. The cut itself doubled those processes' CPU. After the heal they took 4 to 8 cores, against about 2 in calm.
 The quickest machine was back to normal in 25 s, with no late query. The other two were half busy in calm, took 55 s, and had all 69: up to 5.1 s late, and nearly all as `deadline_exceeded`. None was at a gateway with its own process.
-So a return costs a gateway about 0.15 s more of CPU, which one user would not notice. We guess that it is the scouts' handshakes and the blocks that they bring, and did not profile it. In 0.7.0's run the same minute had a p99 of 2.4 s, and here 4.2, so **a regression is not ruled out.**
+So a return costs a gateway about 0.15 s more of CPU, which one user would not notice. We guess that it is the scouts' handshakes and the blocks that they bring, and did not profile it. In 0.7.0's run the same minute had a p99 of 2.4 s, and here 4.2.
+
+**A small simulation shows no regression in that work.** We cut off 20 gateways with 6 of 60 relays for 40 s, on two seeds. In the 20 s after the heal, a gateway took 25 and 26 ms of CPU under 0.7.0, and 23 and 27 now, against 11 in calm. Both dialled 45 to 49 relays during the cut.
+That leaves the machines' speed, work that grows with the roster, and the test bed, whose idle gateways now take turns.
 
 **The heavy user's bad minute did not come back.** The busiest gateway sent 29 queries a second, with a p99 of 1.66 s. Such a gateway had [no CPU left](where-the-time-goes.md#the-missing-hits-6c503345) in the calm run, and now writes its streams less often. Its machine may also have been quicker.

@@ -146,6 +146,8 @@ for another bug.
 - [A fraction such as Na over K lost its bar](pdf_fraction_of_two_letter_symbols_loses_its_bar.md)
 - [An italic word was marked as perhaps struck out](pdf_italic_word_is_called_struck_out.md)
 - [The left options of separate questions lost their marks](pdf_left_options_of_separate_questions_lose_their_marks.md)
+- [A highlighted power became another number](pdf_highlighted_power_becomes_another_number.md)
+- [Options in a question that wraps lost their marks](pdf_options_in_a_wrapped_question_lose_their_marks.md)
 - [An underline in a power hid its strike](pdf_underline_in_a_power_hides_its_strike.md)
 - [The line over a total made two amounts one fraction](pdf_sum_line_becomes_a_fraction.md)
 - [Short columns of prose were sent side by side](pdf_short_columns_are_interleaved.md)

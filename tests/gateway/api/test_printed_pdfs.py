@@ -480,3 +480,21 @@ def test_a_choice_within_a_sentence_of_prose_is_marked(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A list of options looks the same")
 def test_the_head_of_a_table_of_one_column_gets_no_mark(tmp_path):
     assert read_from_typst(tmp_path, "#table([*Name*], [Ann], [Bob])") == ["Name Ann Bob"]
+
+
+def test_a_highlighted_power_stays_a_power(tmp_path):
+    box, raised = "#box(fill: yellow, outset: 3pt)[{}]".format, "#super(typographic: false)[3]"
+    read = read_from_typst(
+        tmp_path, *(f"Take {box(each + raised)} cells daily." for each in ("10", "5 x 10"))
+    )
+    assert all("[Drawing around: " in each and "10^{3}]" in each for each in read), read
+
+
+def test_a_listed_option_keeps_its_mark_in_a_question_that_wraps(tmp_path):
+    lists = (
+        "asthma, #underline[gout], mumps.",
+        "#underline[Gout], Asthma.",
+        "asthma, mumps, #underline[gout].",
+    )
+    read = read_from_typst(tmp_path, *(f"{LEASE * 3} Underline all that apply: {each}" for each in lists))
+    assert all("[underlined: gout" in each.lower() for each in read), read

@@ -120,7 +120,7 @@ class Cell:
                 break
             word = after
         rise, smaller = (main.base - word.base) / main.size, word.size < small
-        if word.mark == FRAMED or (word.loose and not (smaller and word.text.startswith(BARRED))):
+        if word.loose and not (smaller and word.text.startswith(BARRED)):
             return ""
         slack = 0.1 if smaller else _LEVEL
         # A fraction under a bar is small, and a little raised, and yet no power.

@@ -190,9 +190,12 @@ def _stressed(lines: list[Cell], more: dict[Word, Look]) -> Iterator[Word]:
         ended = closed and not (lower and (closed["label"] or asked == "?" or (asked and count < 3)))
         beside = before.split()[-1:] + after.split()[:1] * after.startswith(" ")
         capitals = not own[0].islower() and any(each[0].isupper() or each[0].isdigit() for each in beside)
+        items = [each.strip() for each in text[begin:finish].split(",")]
         if not (
             # A slash parts it from another option.
             ({before.rstrip()[-1:], own[0], own[-1], after.lstrip()[:1]} & _SLASHES and "//" not in own)
+            # It is a whole item of a list that follows a label.
+            or (asked and len(items) > 1 and own.strip(",.") in items)
             # It has lines of its own.
             or (words[first] in firsts and (last == len(words) or words[last] in firsts))
             # Two of these hold: it follows a label, it is in no sentence, and it is one of several capitals.

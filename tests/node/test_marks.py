@@ -402,7 +402,7 @@ def test_a_recovery_counts_a_decree_that_its_branch_lacks(tmp_path, monkeypatch,
     receipt = head_at(30, b"same", decrees=1, decreed=30)
     check = holding(tmp_path, monkeypatch, disk.RECEIPTS.key(receipt.time), receipt)
     ours = [head_at(at, b"same", decrees=count, decreed=at) for count, at in enumerate(enacted, 1)]
-    halt = recover._Halt(40, ROSTER, past=ours[-1].past if ours else None, handovers=ours)
+    halt = recover._Halt(40, ROSTER, head=ours[-1] if ours else None, handovers=ours)
     if lost:
         with pytest.raises(SetupError, match=r"decrees.*--forfeit 1"):
             check(halt)

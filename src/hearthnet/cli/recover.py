@@ -10,10 +10,11 @@ import asyncio
 import os
 import re
 import time
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from itertools import compress, islice
 from pathlib import Path
 from typing import NamedTuple
@@ -24,23 +25,24 @@ from hearthnet.cli import options
 from hearthnet.cli.links import relays_in
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.consensus.losses import OwnBranch
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.consensus.waivers import Waiver
-from hearthnet.ledger.follow.blocks import MAX_EMPTY_HOSTS, Head, Past, Recovery
-from hearthnet.ledger.follow.checkpoints import Tally
+from hearthnet.ledger.follow.blocks import MAX_EMPTY_HOSTS, Head, Recovery
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch
 from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.ledger.seating import Rule
 from hearthnet.net.link import LATER_VERSION
+from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError, reporting
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
-from hearthnet.node.seen import liveliness, recoveries_seen_by, seen_by
+from hearthnet.node.seen import Seen, last_page, liveliness, recoveries_seen_by, seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.node.verdicts import page_after
@@ -63,36 +65,48 @@ class _Halt(NamedTuple):
     """Its last page of them, if the relays give that. Another branch may have others under their numbers."""
     recovered: Branch | None = None
     """Its last recovery. A node that came back by a link has not seen that."""
-    past: Past | None = None
+    head: Head | None = None
     handovers: Sequence[Head] = ()
     """All of its branch's, in order, as far as the relays have given them."""
 
     @classmethod
-    def of(cls, chain: Chain) -> "_Halt":
+    def of(cls, chain: Chain, store: Store) -> "_Halt":
         head, archive = chain.head, chain.archive
         handovers = [each.head for each in archive.last_handovers(head.height)][::-1]
-        return cls(head.height, chain.roster, (), archive.recovered, head.past, handovers)
+        verdicts = last_page(store, head, chain.roster)
+        return cls(head.height, chain.roster, verdicts, archive.recovered, head, handovers)
 
     @property
     def given_up(self) -> int:
         return self.recovered.drafted if self.recovered else 0
 
-    def differs_from(self, tally: Tally) -> bool:
-        """Whether it is known to have another verdict under one of that checkpoint's numbers."""
-        later = [verdict for verdict in self.verdicts if verdict.seq > tally.verdict_count]
-        comparable = tally.verdict_count + len(later) == self.roster.verdict_count
-        chain = reduce(extend_verdict_chain, later, tally.verdict_chain)
-        return comparable and chain != self.roster.verdict_chain
+    def lacks(self, count: int, chain: bytes) -> bool:
+        """Whether its first `count` verdicts are known not to be those of this chain."""
+        kept, later = self.roster.verdict_count, [verdict for verdict in self.verdicts if verdict.seq > count]
+        differs = reduce(extend_verdict_chain, later, chain) != self.roster.verdict_chain
+        return count > kept or (count + len(later) == kept and differs)
 
-    def decrees_lacking(self, heads: Sequence[Head]) -> int:
-        """How many decrees and revocations these heads show, at least, that its branch lacks."""
-        ours, kept = self.past or Past(0), set(self.handovers)
-        known = max((each.height for each in kept), default=0)
-        pasts = [(head, head.past) for head in heads if head.past and head not in kept]
-        later = {past.decreed for _, past in pasts if past.decreed > ours.decreed}
-        enacting = (head.height for head, past in pasts if head.successor and past.decreed == head.height)
-        foreign = later.union(height for height in enacting if height <= known)
-        return max([len(foreign), *(past.decrees - ours.decrees for _, past in pasts)])
+    def branch(self) -> OwnBranch:
+        handovers, heights = [None, *self.handovers, None], [each.height for each in self.handovers]
+        return OwnBranch(
+            self.head or Head(self.height, 0, b"", b"", b""),
+            self.roster.verdict_count,
+            {verdict.seq: verdict for verdict in self.verdicts}.get,
+            cache(self.lacks),
+            lambda height: handovers[bisect_right(heights, height)],
+            lambda height: handovers[bisect_left(heights, height) + 1],
+        )
+
+    def loses(self, seen: Seen) -> tuple[int, int]:
+        """How many verdicts, and how many decrees, that node's heads and checkpoints show it to lack."""
+        ours = self.branch()
+        counts = {head: ours.lacks_of(head) for head in seen.heads}
+        tallies = [each for each in seen.tallies if ours.lacks(each.verdict_count, each.verdict_chain)]
+        verdicts = [max(1, each.verdict_count - ours.verdicts_by(each.date)) for each in tallies]
+        # The heads may be of several lost branches.
+        last_decrees = {head.past.decreed for head, (_, lost) in counts.items() if lost and head.past}
+        most = max([0, *verdicts, *(lost for lost, _ in counts.values())])
+        return most, max([len(last_decrees), *(lost for _, lost in counts.values())])
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -279,7 +293,7 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         if not (shown or alone):  # Every survivor may have joined since the folder's checkpoint.
             listed = {relay.id: relay.address for relay in own.roster.relays()}
             shown = await _find_halt(visitor, _LAST_LOOK_BLOCKS, listed)
-        halt = _Halt.of(own)
+        halt = _Halt.of(own, store)
         halt = shown if shown and shown.height > halt.height else halt
         _check_current(visitor, halt, whole)
         await _check_release(visitor, halt.roster)
@@ -296,7 +310,7 @@ async def _waive(args: argparse.Namespace, visitor: Visit) -> None:
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
         await _check_release(visitor, own.roster)
-        _check_losses(args, folder, _Halt.of(own), 0)
+        _check_losses(args, folder, _Halt.of(own, store), 0)
         await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time()), empty_hosts))
     print(
         "Start this relay again. The ledger resumes once over two thirds of its seats have done the same, "
@@ -338,7 +352,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         count = ledger.roster.verdict_count
         page = await page_after(ledger, max(0, count - PAGE_VERDICTS)) if count else None
         recovered, handovers = early.ledger.recovered, early.ledger.handovers()
-        return _Halt(ledger.height, ledger.roster, page or (), recovered, ledger.head.past, handovers)
+        return _Halt(ledger.height, ledger.roster, page or (), recovered, ledger.head, handovers)
 
 
 async def _fetch_history(visitor: Visit) -> None:
@@ -383,10 +397,8 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
         counted = {verdict.seq for verdict in others if verdict.seq > kept}
         lost = max(0, seen.verdict_count - kept) + len(others) - len(counted)
-        tallies = {(each.verdict_count, each.verdict_chain): each for each in seen.tallies}
-        if not lost and any(map(halt.differs_from, tallies.values())):
-            lost = 1
-        decrees = halt.decrees_lacking(seen.heads)
+        shown, decrees = halt.loses(seen)
+        lost = max(lost, shown)
         if seen.height > halt.height or lost or decrees:
             also = f" and {decrees} decrees or revocations" * bool(decrees)
             print(

@@ -13,12 +13,13 @@ from hearthnet.ledger.follow.archive import known_recoveries
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.checkpoints import TALLY, Tally
 from hearthnet.ledger.follow.history import DISPLACED, ENTRY
-from hearthnet.ledger.follow.messages import BRANCH, Branch
+from hearthnet.ledger.follow.messages import BRANCH, PAGE_VERDICTS, Branch
 from hearthnet.ledger.follow.receipts import FORMER
 from hearthnet.ledger.records import Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, read_values
+from hearthnet.net.store import Store
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.state import newest_block
@@ -69,6 +70,15 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
             reports.append((status.height, status.verdicts))
     height, count = map(max, zip(*reports, strict=True))
     return Seen(height, count, verdicts, tallies, heads)
+
+
+def last_page(store: Store, head: Head, roster: Roster) -> list[Verdict]:
+    """The roster's last verdicts, as far back as the store has them."""
+    stop = roster.verdict_count + 1
+    with suppress(PeerError):
+        rows = disk.VERDICTS.scan(store, max(1, stop - PAGE_VERDICTS), stop)
+        return _on_own_branch([ENTRY.decode(row) for _, row in rows], head, roster)[::-1]
+    return []
 
 
 def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:

@@ -173,6 +173,14 @@ class History:
         self._link_stored()
         return count >= self._gap and stored_chain(self._store, count) not in (chain, None)
 
+    def verdict(self, seq: int) -> Verdict | None:
+        """That of this number, if it is stored and on the roster's chain."""
+        self._link_stored()
+        with suppress(PeerError):
+            page = self._page(seq - 1, seq)
+            return page.verdicts[0] if page else None
+        return None
+
     def on_verdicts(self, page: Verdicts) -> None:
         if page.verdicts[-1].seq != self._gap:
             return

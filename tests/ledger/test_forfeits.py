@@ -1,0 +1,138 @@
+"""A recovery forfeits all that it loses, though the relays have enacted things of their own since a rollback."""
+
+import re
+
+import pytest
+
+from hearthnet.cli import recover
+from hearthnet.lab.ledgersim.cluster import Node
+from hearthnet.ledger.follow.receipts import Receipts
+from hearthnet.ledger.state.transactions import Restrict
+from hearthnet.node.seen import Seen
+from tests.ledger.test_branches import leased
+from tests.ledger.test_lost_decrees import revoke
+from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_provable_losses import stranger
+from tests.ledger.test_witness_limits import carry, given, limit, network, roll_back
+from tests.ledger.test_witnesses import Witnessed
+
+
+def ban(rig: Witnessed) -> None:
+    """Of a host that this branch still lists. The first two are kept as witnesses."""
+    roster = rig.relays[0].ledger.roster
+    count = roster.verdict_count
+    listed = [node for node in rig.hosts[2:] if node.host_key.id in {each.id for each in roster.hosts()}]
+    rig.accuse(rig.relays[0], listed[-1 - count].host_key.id)
+    given(rig.world.run_until(lambda: rig.relays[0].ledger.roster.verdict_count == count + 1, 25))
+
+
+def revocation(rig: Witnessed) -> None:
+    revoke(rig, times=1)
+
+
+def decree(rig: Witnessed) -> None:
+    carry(rig, Restrict(not rig.relays[0].ledger.roster.invited_only))
+
+
+def enact(rig: Witnessed, events) -> Witnessed:
+    for event in events:
+        event(rig)
+    return rig.run(25)
+
+
+def lose(rig: Witnessed, events, witnesses: list[Node], old: dict | None = None) -> Witnessed:
+    """Only the `witnesses` see them, and are off when the relays resume from `old` disks."""
+    others = rig.hosts[2:]
+    before = rig.stop([node for node in rig.hosts if node.ledger and node not in witnesses]).disks()
+    enact(rig.go([node for node in witnesses if not node.ledger]), events)
+    given(all(leased(roll_back(rig, old or before, others).run(60).relays)))
+    return rig
+
+
+def asked_for(rig: Witnessed, forfeits: int = 0) -> set[int]:
+    show(rig, drafted(rig, [], forfeits=forfeits))
+    said = [re.search(r"--forfeit (\d+)", node.ledger.obstacle() or "") for node in rig.run(30).relays]
+    return {int(each[1]) if each else 0 for each in said}
+
+
+def counted_by_recover(rig: Witnessed, witness: Node) -> int:
+    relay = rig.relays[0]
+    halt = recover._Halt.of(relay.ledger.chain, relay.machine.store)
+    receipts = Receipts(witness.machine.store, relay.ledger.chain.head).within(0, 2**53, anonymous=False)
+    heads = [each.head for each in receipts] + [witness.ledger.head, *witness.ledger.handovers()]
+    return sum(halt.loses(Seen(0, 0, [], heads=heads)))
+
+
+@pytest.mark.parametrize("shared", [[], [decree, ban, revocation]])
+@pytest.mark.parametrize(
+    ("lost", "since"),
+    [
+        ([decree], [decree]),
+        ([decree], [revocation, revocation]),
+        ([revocation, decree], [decree, revocation, decree]),
+        ([ban, ban], [ban, ban]),
+        ([ban, ban], [ban]),
+        ([ban, decree], [ban, decree, ban]),
+    ],
+)
+def test_what_the_new_branch_enacts_makes_up_for_nothing_that_was_lost(shared, lost, since):
+    witness = (rig := enact(network().start().run(12), shared)).hosts[0]
+    enact(lose(rig, lost, [witness]), since)
+    given(not any(leased(rig.go([witness]).run(40).relays)))
+    assert asked_for(rig, len(lost) - 1) == {len(lost)}
+    assert counted_by_recover(rig, witness) == len(lost)
+    show(rig, drafted(rig, [], forfeits=len(lost)))
+    assert all(leased(rig.run(40).relays))
+
+
+def test_no_earlier_head_of_our_own_branch_counts_as_a_loss():
+    relay, heads = (rig := network().start().run(12)).relays[0], []
+    relay.ledger.watch(lambda _: heads.append(relay.ledger.head))
+    enact(rig, [ban, revoke, revoke, decree, revoke, ban, decree, revoke])
+    ours = recover._Halt.of(relay.ledger.chain, relay.machine.store).branch()
+    assert {head.decrees for head in heads} == set(range(11))
+    assert {ours.lacks_of(head) for head in heads} == {(0, 0)}
+    # A testimony names the hand-over before its head, and may have the time of a later verdict.
+    as_told = {ours.lacks_as_of(head.time + late, head.past) for head in heads for late in (0, 10**6)}
+    assert as_told == {(0, 0)}
+
+
+def rolled_back_twice(first, second, between=()) -> Witnessed:
+    """Each of two hosts has seen one lost branch. The one with the later branch comes on first."""
+    rig = network().start().run(12)
+    lose(enact(lose(rig, first, rig.hosts[:1]), between), second, rig.hosts[1:2])
+    given(not any(leased(rig.go(rig.hosts[1:2]).run(40).relays)))
+    return rig
+
+
+@pytest.mark.parametrize("between", [[], [ban, ban]])
+@pytest.mark.parametrize("member", [False, True])
+def test_an_older_proof_of_more_counts_too(member, between):
+    rig = network().start().run(12)
+    early = rig.hosts[0] if member else stranger(rig)
+    lose(enact(lose(rig, [ban, ban], [early]), between), [decree], rig.hosts[1:2])
+    given(not any(leased(rig.go(rig.hosts[1:2]).run(40).relays)))
+    assert min(asked_for(rig.go([early]).run(30), 1)) >= 2
+
+
+def test_a_members_proof_still_counts_once_a_strangers_fuller_one_does_not():
+    """The stranger's counts only while its signers have over a third of the seats."""
+    rig = network().start().run(12)
+    member, late, old = rig.hosts[0], stranger(rig), rig.stop(rig.hosts[1:]).disks()
+    enact(rig, [ban]).stop([member, rig.relays[0]])
+    rig.relays.append(rig.relays.pop(0))
+    enact(rig, [ban])
+    rig.relays.insert(0, rig.relays.pop())
+    given(all(leased(roll_back(rig, old, rig.hosts[1:]).run(120).relays)))
+    rig.go([member]).run(30).stop([member]).go([late]).run(30)
+    given(rig.relays[0].ledger.voter.witnesses.loss(rig.relays[0].ledger._rival) == 2)
+    gone, rig.relays = rig.relays[1:], rig.relays[:1]
+    rig.entries_of = lambda _: rig.relays
+    show(rig, drafted(rig.stop(gone).run(30), gone))
+    assert not any(leased(rig.run(60).relays)) and "--forfeit 1" in rig.relays[0].ledger.obstacle()
+
+
+@limit("a relay counts the fullest lost branch, and can't tell what two of them share")
+def test_the_losses_of_two_rollbacks_add_up():
+    rig = rolled_back_twice([ban, ban], [decree])
+    assert asked_for(rig.go(rig.hosts[:1]).run(30), 2) == {3}

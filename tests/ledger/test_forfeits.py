@@ -40,12 +40,12 @@ def enact(rig: Witnessed, events) -> Witnessed:
     return rig.run(25)
 
 
-def lose(rig: Witnessed, events, witnesses: list[Node], old: dict | None = None) -> Witnessed:
+def lose(rig: Witnessed, events, witnesses: list[Node]) -> Witnessed:
     """Only the `witnesses` see them, and are off when the relays resume from `old` disks."""
     others = rig.hosts[2:]
     before = rig.stop([node for node in rig.hosts if node.ledger and node not in witnesses]).disks()
     enact(rig.go([node for node in witnesses if not node.ledger]), events)
-    given(all(leased(roll_back(rig, old or before, others).run(60).relays)))
+    given(all(leased(roll_back(rig, before, others).run(60).relays)))
     return rig
 
 
@@ -97,14 +97,6 @@ def test_no_earlier_head_of_our_own_branch_counts_as_a_loss():
     assert as_told == {(0, 0)}
 
 
-def rolled_back_twice(first, second, between=()) -> Witnessed:
-    """Each of two hosts has seen one lost branch. The one with the later branch comes on first."""
-    rig = network().start().run(12)
-    lose(enact(lose(rig, first, rig.hosts[:1]), between), second, rig.hosts[1:2])
-    given(not any(leased(rig.go(rig.hosts[1:2]).run(40).relays)))
-    return rig
-
-
 @pytest.mark.parametrize("between", [[], [ban, ban]])
 @pytest.mark.parametrize("member", [False, True])
 def test_an_older_proof_of_more_counts_too(member, between):
@@ -134,5 +126,24 @@ def test_a_members_proof_still_counts_once_a_strangers_fuller_one_does_not():
 
 @limit("a relay counts the fullest lost branch, and can't tell what two of them share")
 def test_the_losses_of_two_rollbacks_add_up():
-    rig = rolled_back_twice([ban, ban], [decree])
-    assert asked_for(rig.go(rig.hosts[:1]).run(30), 2) == {3}
+    rig = network().start().run(12)
+    lose(lose(rig, [ban, ban], rig.hosts[:1]), [decree], rig.hosts[1:2])
+    given(not any(leased(rig.go(rig.hosts[:2]).run(40).relays)))
+    assert asked_for(rig, 2) == {3}
+
+
+@pytest.mark.parametrize(
+    "first", [[decree, ban], pytest.param([ban], marks=limit("the lost head seems to follow from ours"))]
+)
+def test_relays_that_get_back_the_disks_of_an_abandoned_branch_count_all_of_the_other(first):
+    """No host saw the `first` events, which relays lose and then get back."""
+    rig = network().start().run(12)
+    old = rig.stop(rig.hosts).disks()
+    newer = enact(rig, first).disks()
+    given(all(leased(roll_back(rig, old, rig.hosts[:6]).run(60).relays)))
+    rig.stop(rig.hosts[1:6])
+    for node in rig.hosts[1:3]:
+        rig.accuse(rig.relays[0], node.host_key.id)
+        rig.run(25)
+    given(rig.hosts[0].ledger.roster.verdict_count == 2)
+    assert asked_for(roll_back(rig, newer, rig.hosts[:1]).run(30)) == {2}

@@ -34,13 +34,13 @@ class OwnBranch:
 
     def lacks_as_of(self, time: int, past: Past) -> tuple[int, int]:
         """How many verdicts, and how many decrees, of a branch that had this `past` at that time."""
-        before = self.last_handover(past.height) or _ORIGIN
+        before = self.last_handover(min(past.height, self.head.height)) or _ORIGIN
         foreign = past.handover != (before.digest() if before.past else b"")
         if foreign:  # The branches had parted by that hand-over.
             time, before = past.time, self._handover_before(past)
         after = self._next_mark(before.height + 1)
         # One of ours that it doesn't name, though it is later, shows that the branches parted before that.
-        skipped = after.successor and after.time <= time
+        skipped = after.past and after.successor and after.time <= time
         verdicts = decrees = 0
         if parted := self.lacks(past.verdicts, past.chain):
             by_then = 0 if skipped else self.verdicts_by(time)

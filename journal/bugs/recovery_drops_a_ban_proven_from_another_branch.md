@@ -1,6 +1,6 @@
 # A recovery dropped a ban that had been proven from another branch
 
-Status: fixed, but for what is left below
+Status: fixed
 
 Script `recovery_drops_a_ban_proven_from_another_branch`. Found by an independent tester, a model, who had read [the change before it](../proofs-from-anyone.md).
 
@@ -16,6 +16,6 @@ We first counted every rival. That also held up the founders' choice between two
 
 **Cost.** Old keys with a member's help could already stop the ledger once. They can now also make the founders sign again, until those forfeit the largest number.
 
-**What is left.** If the new branch has verdicts of its own, a head shows only that one at least is lost. `recover` counts them all on a machine whose node has them.
+**What was left.** If the new branch had verdicts of its own, a head showed only that one at least was lost. That became [a bug of its own](recovery_undercounts_if_the_new_branch_has_its_own.md).
 
 **Tests.** The last three of `tests/ledger/test_provable_losses.py`. Five tests had recovered from a proven loss without forfeiting it, which `recover` refuses. They now forfeit it.

@@ -1,4 +1,4 @@
-"""A recovery forfeits all that it loses, though the relays have enacted things of their own since a rollback."""
+"""A recovery forfeits all that it loses, though rolled-back relays have enacted things of their own."""
 
 import re
 

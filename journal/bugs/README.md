@@ -175,6 +175,7 @@ for another bug.
 - [A batch with logprobs filled a slow downlink, and looked like an outage](logprobs_on_a_slow_link_fake_an_outage.md)
 - [One user's logprobs filled slow relays, and others were refused](one_users_logprobs_get_other_users_refused.md)
 - [A recovery dropped a ban that had been proven from another branch](recovery_drops_a_ban_proven_from_another_branch.md)
+- [A recovery gave up more than its `--forfeit`, once the new branch had verdicts or decrees of its own](recovery_undercounts_if_the_new_branch_has_its_own.md)
 - [Relays ignored a lost verdict that a node could prove](provable-losses-went-unheeded.md)
 - [A recovery lost a ban that lay behind a change of committee](recovery_loses_a_ban_behind_a_change_of_committee.md)
 - [Founders who had missed a switch recovered the old ledger](founders-who-missed-a-switch-forked-the-ledger.md)

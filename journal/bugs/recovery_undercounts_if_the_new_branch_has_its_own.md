@@ -34,6 +34,6 @@ The tester had two more leads, by reading. Both were real in the simulator.
 
 - A relay counts the fullest lost branch, and not the sum of two. Their heads don't show what they share.
 - Relays may get back the disks of a branch that they had abandoned. If that has no hand-over of its own, a fuller head of the other looks like its successor, and its verdicts hide as many. Clocks that went back with the disks do the same.
-- By reading: a lost revocation that no hand-over covers is missed, if nothing else was lost and the new branch has two before its next hand-over. Its head looks like that of a host which is only behind, and a member who revokes in every block must not hold up a recovery.
+- A lost revocation that no hand-over covers is missed, if nothing else was lost and the new branch has two before its next hand-over. Its head looks like that of a host which is only behind, and a member who revokes in every block must not hold up a recovery.
 
-**Tests.** `tests/ledger/test_forfeits.py`. Two of them are expected to fail, for the first two of those.
+**Tests.** `tests/ledger/test_forfeits.py`. Three of them are expected to fail, one for each of those. On real processes the script's first case is now held up for `--forfeit 1`, and the second is told 2.

@@ -10,7 +10,7 @@ from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.state.transactions import Restrict
 from hearthnet.node.seen import Seen
 from tests.ledger.test_branches import leased
-from tests.ledger.test_lost_decrees import revoke
+from tests.ledger.test_lost_decrees import revoke, unrefereed
 from tests.ledger.test_one_ledger import drafted, show
 from tests.ledger.test_provable_losses import stranger
 from tests.ledger.test_witness_limits import carry, given, limit, network, roll_back
@@ -147,3 +147,11 @@ def test_relays_that_get_back_the_disks_of_an_abandoned_branch_count_all_of_the_
         rig.run(25)
     given(rig.hosts[0].ledger.roster.verdict_count == 2)
     assert asked_for(roll_back(rig, newer, rig.hosts[:1]).run(30)) == {2}
+
+
+@limit("its head looks like that of a host which stopped between the other two")
+def test_a_lost_revocation_counts_though_two_others_have_followed():
+    rig = enact(unrefereed(), [decree])
+    enact(lose(rig, [revocation], rig.hosts[:1]), [revocation] * 2)
+    given(rig.hosts[0].ledger is None and rig.relays[0].ledger.head.decrees == 3)
+    assert counted_by_recover(rig.stop(rig.hosts[2:]).go(rig.hosts[:1]), rig.hosts[0]) == 1

@@ -67,10 +67,10 @@ class Address:
         routes = [web.get("/", reply, name=OWNERS_PAGE), web.post("/pause", reply, name=OWNERS_BUTTON)]
         self._serve(role, lambda app: app.add_routes(routes), api_key)
 
-    def late(self, role):
+    def late(self, role, api_key=""):
         self.folder.config = self.config(role)
         programs.note_switch(self.folder, LATER)
-        self._serve(role, LateNode(self.folder, ()).add_routes)
+        self._serve(role, LateNode(self.folder, ()).add_routes, api_key)
 
 
 @pytest.fixture
@@ -85,25 +85,27 @@ def address(front, tmp_path, monkeypatch):  # noqa: F811
 @pytest.fixture
 def tab(page):  # noqa: F811
     """It refreshes itself without the long wait."""
-    page.add_init_script(
-        "window.setInterval = (act) => setTimeout(() => act().then(() => setInterval(act)), 100)"
-    )
+    page.add_init_script("const every = setInterval; window.setInterval = (act) => every(act, 100)")
     return page
 
 
 @pytest.mark.parametrize("role", ["host", "relay"])
 @pytest.mark.parametrize("reloaded", [False, True])
-def test_an_open_page_shows_the_remedy_while_its_node_lacks_the_release(address, front, tab, role, reloaded):  # noqa: F811
+def test_an_open_page_shows_the_remedy_while_its_node_lacks_the_release(address, front, page, role, reloaded):  # noqa: F811
+    """Its clock moves only by the 5 s within which it must refresh."""
+    (tab := page).clock.install(time=0)
+    tab.clock.pause_at(3600)
     address.serving(role)
     tab.goto(front.url)
     address.late(role)
     if reloaded:
         assert tab.reload().status == 503
+    tab.clock.run_for(5000)
     expect(tab.locator("body")).to_contain_text(REMEDY)
     expect(tab.locator("code")).to_contain_text("hearthnet upgrade PROGRAM")
-    expect(tab.locator("body")).not_to_contain_text("stopped")
-    expect(tab.locator("button")).to_have_count(0)
+    assert "stopped" not in tab.inner_text("body") and not tab.locator("button").count()
     address.serving(role)
+    tab.clock.run_for(5000)
     expect(tab.locator("#condition")).to_have_text(SERVING)
 
 
@@ -132,6 +134,36 @@ def test_a_late_gateway_s_page_becomes_the_chat_once_it_has_the_release(address,
     front.start()
     expect(tab.locator("#state")).to_have_text("Ready")
     front.stop()
+
+
+def test_a_slow_reload_is_not_begun_again(address, front, tab):  # noqa: F811
+    address.late("gateway")
+    tab.goto(front.url)
+    reloads = []
+    tab.route(
+        "**/",
+        lambda route: reloads.append(route) if route.request.is_navigation_request() else route.continue_(),
+    )
+    address.stop()
+    with tab.expect_request(lambda request: request.is_navigation_request()):
+        front.start()
+    tab.wait_for_timeout(6000)
+    front.stop()
+    assert len(reloads) == 1
+
+
+def test_a_chat_page_stops_asking_for_a_key_that_its_late_gateway_has_accepted(address, front, tab):  # noqa: F811
+    front.start()
+    visit(tab, front)
+    front.stop()
+    address.late("gateway", api_key="secret")
+    tab.fill("#key", "wrong")
+    tab.press("#key", "Enter")
+    expect(tab.locator("#key-refused")).to_be_visible()
+    tab.fill("#key", "secret")
+    tab.press("#key", "Enter")
+    expect(tab.locator("#cause")).to_contain_text(REMEDY)
+    expect(tab.locator("#key-dialog")).to_be_hidden()
 
 
 def test_an_open_page_says_that_its_node_needs_its_key_and_opens_no_dialog(address, front, tab):  # noqa: F811

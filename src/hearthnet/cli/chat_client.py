@@ -91,6 +91,7 @@ class Chat:
                     self.ask(question)
             except ChatError as error:
                 note(f"FAILED: {error}")
+                note("This answer is left out of the conversation, with your question.")
             except KeyboardInterrupt:
                 note("Stopped. This answer is left out of the conversation, with your question.")
         try:

@@ -17,7 +17,8 @@ _PAGE = """<!doctype html><html lang="en"><meta name="viewport" content="width=d
 <title>Hearthnet {role}</title><style>{style}</style><script>{script}</script><h1>Your Hearthnet {role}</h1>
 <div id="condition">{condition}</div><div>{button}</div><div>{details}<p><small>{id}{network}</small></div>"""
 # A reload would lose the focus, and a command that is selected. It would also wait for ever on a frozen node.
-# A success with another page is a gateway's chat, once that has its release.
+# A success with another page is a gateway's chat, once that has its release. A second reload would
+# call off a first that is slow.
 _SCRIPT = """const parse = (html) => new DOMParser().parseFromString(html, "text/html");
 function trouble(heading, words) {
   const page = parse('<div><section class="stops"><h2></h2><p></section></div><div></div><div></div>');
@@ -30,11 +31,15 @@ async function look() {
   const reply = await fetch(location.href, { headers, signal: AbortSignal.timeout(4000) });
   const text = await reply.text(), page = parse(text);
   if (page.getElementById("condition")) return page;
-  if (reply.ok) return new Promise(() => location.reload());
+  if (reply.ok) {
+    if (timer) location.reload();
+    timer = clearInterval(timer);
+    return document;
+  }
   const { code, message } = JSON.parse(text).error;
   return trouble(code === "invalid_api_key" ? "It needs its key." : "It refuses this page.", message);
 }
-setInterval(async () => {
+let timer = setInterval(async () => {
   const silence = "It has stopped, is restarting or is frozen, or can't be reached from here.";
   const page = await look().catch(() => trouble("It is not answering this page.", silence));
   const fresh = page.querySelectorAll("div");

@@ -3,13 +3,13 @@
 import json
 import re
 import threading
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from playwright.sync_api import expect
 
 from hearthnet.gateway.api.bodies import MAX_FILE_BYTES
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.outcome import AuditState, Failure
 from hearthnet.gateway.web import chats
 from hearthnet.ledger.records import Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, complete
@@ -116,7 +116,8 @@ def test_an_attachment_outlasts_an_answer_that_does_not_stand(tab, front, state)
     expect(tab.locator("#chats .badge")).to_have_count(1)
     tab.click("#chats-close")
     front.play("Yes.", complete())
-    expect(ask(tab, "Be briefer.")).to_contain_text("Yes.")
+    expect(last := ask(tab, "Be briefer.")).to_contain_text("Yes.")
+    expect(last).to_have_class("complete")
     assert sent_last(front) == "notes.txt\nThe figures\n\n\n\nBe briefer."
 
 
@@ -135,6 +136,38 @@ def test_a_question_that_failed_is_said_to_be_left_out(tab, front):
     front.play("Yes.", complete())
     expect(ask(tab, "Second")).to_have_class("complete")
     assert sent_last(front) == "Second"
+
+
+@pytest.mark.parametrize("state", ["failed", "disproved"])
+def test_a_question_that_was_called_left_out_stays_out(tab, front, state):
+    front.play("Wrong.", Failure(503, "answer_disproved", "Failed its check."))
+    expect(turn := ask(tab, "About Jane Doe")).to_have_class("failed")
+    expect(tab.locator("#prompt")).to_have_value("About Jane Doe")
+    if state == "disproved":
+        front.gateway.queries[-1].trace.parts[0].audit = AuditState.FAILED
+    expect(turn).to_have_class(state)
+    reload(tab)
+    front.play("Yes.", complete())
+    expect(ask(tab, "About someone")).to_have_class("complete")
+    assert sent_last(front) == "About someone"
+    turn = tab.locator("#turns > li").first
+    assert "left out of the conversation, with your question" in turn.inner_text()
+
+
+@pytest.mark.parametrize("sent", [True, False])
+def test_an_editor_says_that_hosts_get_the_earlier_words_only_if_they_do(tab, front, sent):
+    front.play("Yes.", complete() if sent else LOST)
+    ask(tab, "First").locator(".edit").click()
+    assert ("hosts get" in tab.inner_text(".editor .note")) == sent
+
+
+def test_a_file_that_is_attached_at_the_second_try_is_not_called_left_out(tab):
+    for name in "other.txt", "notes.txt":
+        attach(tab, name, "Café".encode("cp1252"))
+        expect(tab.locator("#notice")).to_contain_text(f"{name} was not attached")
+    attach(tab, "notes.txt", "Café".encode())
+    expect(tab.locator("#prompt")).to_have_value("notes.txt\nCafé\n\n")
+    assert "notes.txt" not in (notice := tab.inner_text("#notice")) and "other.txt" in notice
 
 
 def test_no_file_s_notice_takes_the_place_of_another_s(tab):
@@ -279,6 +312,75 @@ def test_a_hidden_tab_gives_back_a_chat_that_another_has_called_lost(context, fr
         visit(other := context.new_page(), front)
         expect(other.locator("#chats-open")).to_have_text("Chats (1)")
         expect(other.locator("#notice")).to_be_hidden()
+
+
+@contextmanager
+def asleep(tab):
+    """It learns nothing and saves nothing meanwhile."""
+    with hidden(tab):
+        tab.evaluate("""() => {
+            const [real, woken] = [fetch, new Promise((resolve) => (window.wake = resolve))];
+            window.fetch = (path, options) => woken.then(() => real(path, { ...options, signal: null }))}""")
+        yield
+    tab.evaluate("wake()")
+    settle(tab)
+
+
+def drafts(tab):
+    settle(tab)
+    return sorted(tab.evaluate("async () => (await import('./keeping.js')).all().map(({ draft }) => draft)"))
+
+
+@pytest.mark.parametrize("third_tab", [False, True])
+@pytest.mark.parametrize("typed", [["Hel"], [""], ["Help", "Help m", "Help me"]], ids=["none", "less", "more"])
+def test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy(
+    context, front, typed, third_tab
+):
+    visit(sleeper := context.new_page(), front)
+    sleeper.fill("#prompt", "Hel")
+    settle(sleeper)
+    visit(other := context.new_page(), front)
+    other.click("#chats-open")
+    other.click("#chats .open")
+    with ExitStack() as sleeping:
+        with asleep(other):
+            sleeper.fill("#prompt", "Hello, all of it")
+            sleeping.enter_context(asleep(sleeper))
+            front.stop()
+            front.start()
+            if third_tab:
+                visit(third := context.new_page(), front)
+                expect(third.locator("#notice")).to_contain_text("One chat is lost")
+        expect((third if third_tab else other).locator("#notice")).to_contain_text("changes to “Hel” are lost")
+        for draft in typed:
+            if draft != "Hel":
+                other.fill("#prompt", draft)
+        settle(other)
+    kept = sorted(filter(None, ["Hello, all of it", typed[-1]]))
+    for each in sleeper, other:
+        # A third tab may give back the older copy that it holds.
+        assert drafts(each) in ([kept, ["Hel", *kept]] if third_tab else [kept])
+    assert sleeper.input_value("#prompt") == "Hello, all of it"
+    expect(other.locator("#notice")).to_be_hidden()
+
+
+def test_a_chat_whose_last_changes_are_lost_is_called_so_once_and_goes_on_as_one(tab, front):
+    tab.fill("#prompt", "Hel")
+    settle(tab)
+    path = f"/hearthnet/chats/{tab.evaluate('sessionStorage.chat')}"
+    tab.route("**/hearthnet/chats/*", lambda route: route.abort())
+    tab.fill("#prompt", "Hello")
+    tab.on("dialog", lambda dialog: dialog.accept())
+    tab.goto("about:blank")
+    tab.unroute("**/hearthnet/chats/*")
+    visit(tab, front)
+    expect(tab.locator("#notice")).to_contain_text("The last changes to “Hel” are lost")
+    reload(tab)
+    tab.fill("#prompt", "Help")
+    assert drafts(tab) == ["Help"] and tab.locator("#notice").is_hidden()
+    reload(tab)
+    assert drafts(tab) == [tab.input_value("#prompt")] == ["Help"] and tab.locator("#notice").is_hidden()
+    assert b'"Hel"' not in front.send(path).read()
 
 
 def test_a_pdf_that_is_too_large_is_called_so_and_is_not_read(tab, front, tmp_path):

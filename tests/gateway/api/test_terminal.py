@@ -101,7 +101,9 @@ def test_failed_and_disproved_answers_leave_the_conversation(front, monkeypatch,
     Chat(front.url, "", None, "Be brief.", audit=False).converse(lambda prompt: next(lines))
     sent = [[message.content for message in query.request.messages] for query in front.gateway.queries]
     assert sent[3:] == [["Be brief.", "one", "good", "four"], ["Be brief.", "five"]]
-    assert "Jurors found the answer to 'two' wrong" in capsys.readouterr().err
+    said = capsys.readouterr().err
+    assert "Jurors found the answer to 'two' wrong" in said
+    assert f"FAILED: {LOST.message}\nThis answer is left out of the conversation, with your question." in said
 
 
 def history_after(front, ending, meanwhile):

@@ -4,7 +4,7 @@ import { $, call, getJson, recall, remember, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
 import { drawList } from "./list.js";
 import { takePlace } from "./places.js";
-import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
+import { LONGEST_SHOWN, draw, leftOut, openEditor, sendOnEnter } from "./turn.js";
 
 const PROGRESS_MS = 1000;
 const LONGEST_PROMPT = 1 << 20;
@@ -28,7 +28,7 @@ let followingEnd = true;
 let leaving = false;
 addEventListener("beforeunload", (event) => (leaving = !event.defaultPrevented));
 
-const unanswered = ({ state }) => ["failed", "disproved"].includes(state);
+const subjectOf = (file) => `file ${file.name}`;
 const causeOf = (error) => (error instanceof TypeError ? "The connection to the gateway was lost." : error.message);
 const placeOf = (element) => Array.from($("turns").children).indexOf(element.closest("#turns > li"));
 
@@ -52,11 +52,8 @@ keeping.watch({
     remember("chat", chat.name);
   },
   onTaken: (taken) => taken === chat && showChat(chat),
-  onParted(parted) {
-    if (parted !== chat) return;
-    remember("chat", chat.name);
-    tell("Another tab has changed this chat too. Both versions are in your chats.");
-  },
+  onRenamed: (renamed) => renamed === chat && remember("chat", chat.name),
+  onParted: (parted) => parted === chat && tell("Another tab has changed this chat too. Both versions are in your chats."),
   onGone(gone) {
     if (gone === offered) tell("");
     if (gone !== chat) return;
@@ -117,7 +114,7 @@ function open(next, withDraft = next === chat) {
   const left = chat;
   if (next !== left) running?.abort();
   if (!withDraft) {
-    for (const file of awaitedFiles) notices.set(file, `${file.name} was not attached, since its chat was left.`);
+    for (const file of awaitedFiles) notices.set(subjectOf(file), `${file.name} was not attached, since its chat was left.`);
     awaitedFiles.clear();
   }
   awaited = null;
@@ -198,7 +195,7 @@ function messages() {
   const system = $("system").value;
   const all = system.trim() ? [{ role: "system", content: system }] : [];
   let questions = [];
-  for (const turn of chat.turns.filter(({ state }) => state !== "failed")) {
+  for (const turn of chat.turns.filter((each) => !leftOut(each))) {
     if (turn.question !== questions.at(-1)) questions.push(turn.question);
     if (turn.state !== "complete") continue;
     all.push({ role: "user", content: questions.join("\n\n") }, { role: "assistant", content: turn.text });
@@ -221,6 +218,7 @@ async function followProgress(turn, tag) {
 // A file's text goes into the message, where the user sees all that will be sent.
 async function attach(file) {
   awaitedFiles.add(file);
+  notices.delete(subjectOf(file));
   showNotices();
   try {
     const text = await ((await file.slice(0, 5).text()) === "%PDF-" ? pdfText(file) : plainText(file));
@@ -229,7 +227,7 @@ async function attach(file) {
       changed();
     }
   } catch (error) {
-    if (awaitedFiles.has(file)) notices.set(file, `${file.name} was not attached. ${causeOf(error)}`);
+    if (awaitedFiles.has(file)) notices.set(subjectOf(file), `${file.name} was not attached. ${causeOf(error)}`);
   }
   awaitedFiles.delete(file);
   if (!awaitedFiles.size) notices.delete("early");
@@ -322,7 +320,7 @@ export async function reviewTurns(queries, distrusted, network) {
     if (turn.audit === "pending") query ??= await getJson(`hearthnet/queries/${turn.id}`).catch(unlessKept);
     if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts, ledgerTime: Math.max(turn.ledgerTime, query.ledger_time ?? 0) });
     else if (turn.audit === "pending") turn.audit = "forgotten";
-    if (turn.audit === "failed") turn.state = "disproved";
+    if (turn.audit === "failed") Object.assign(turn, { failed: leftOut(turn), state: "disproved" });
     else if (turn.state === "complete" && distrusted(turn)) turn.state = "distrusted";
     if (before === JSON.stringify([turn.state, turn.audit, turn.hosts])) continue;
     draw(turn);
@@ -352,7 +350,7 @@ export function startChat(refresh) {
     const count = replaced.length;
     if ((running && !count) || !question.trim()) return;
     chat.system = $("system").value;
-    const retried = count && unanswered(replaced[0]) ? replaced[0].question : null;
+    const retried = count && leftOut(replaced[0]) ? replaced[0].question : null;
     // A question that got nothing is only asked again, so there is no earlier version to keep.
     const bare = count === 1 && retried === question && !(replaced[0].text || replaced[0].thought || replaced[0].edit);
     const turn = { question, text: "", thought: "", state: "running", hosts: [] };
@@ -369,7 +367,7 @@ export function startChat(refresh) {
     $("prompt").focus();
     answer(turn, refresh).then(() => {
       if (!chat.turns.includes(turn)) return;
-      if (unanswered(turn) && !count && question.length <= LONGEST_SHOWN) $("prompt").value ||= question;
+      if (leftOut(turn) && !count && question.length <= LONGEST_SHOWN) $("prompt").value ||= question;
       if (turn.state === "complete" && $("prompt").value === retried) $("prompt").value = "";
       if (chat.draft !== $("prompt").value) keeping.save(Object.assign(chat, { draft: $("prompt").value }));
     });

@@ -7,6 +7,7 @@
 // 2. A chat's turns are only added to. So a page takes the gateway's copy only if that has all of its own,
 //    and no fewer changes.
 // 3. Otherwise two tabs have gone different ways, and this page's copy goes on under a new name.
+// 4. A loss lowers no count, since a tab that sleeps may hold those changes. So no older copy goes on under its name.
 
 import { $, call, recall, remember, unlessKept } from "./common.js";
 
@@ -19,6 +20,8 @@ const LONGEST_TEXT = 1 << 20;
 const KEPT_OF_LONGER = 2000;
 const CUT = `It is over ${LARGEST_CHAT >> 20} MiB, so only the start of its longest texts is kept.`;
 const LISTED = "chat ";
+// Once a loss has been told, how many of the chat's changes are left.
+const LEFT = "left ";
 
 const newName = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 const ask = (path, options) => call(`hearthnet/chats${path}`, { signal: AbortSignal.timeout(PATIENCE_MS), ...options });
@@ -42,7 +45,7 @@ let loaded = false;
 let watcher = null;
 
 // The watcher gets `onLoad()` once, and `onKept()` after each round. When a chat has been deleted, or changed
-// in another tab, or in both, it gets `onGone`, `onTaken` or `onParted`.
+// in another tab, or in both, it gets `onGone`, `onTaken` or `onParted`. It gets `onRenamed` at each new name.
 export const watch = (given) => (watcher = given);
 
 export const blank = (fields) => ({ name: newName(), version: "", changes: 0, system: "", draft: "", turns: [], ...fields });
@@ -52,6 +55,8 @@ const named = (name) => Array.from(chats).find((chat) => chat.name === name);
 const answering = ({ turns }) => turns.at(-1)?.state === "running";
 
 const countOf = (name) => localStorage.getItem(LISTED + name);
+const leftOf = (name) => localStorage.getItem(LEFT + name);
+const expectedOf = (name) => Number(leftOf(name) ?? countOf(name));
 const listedNames = () => Object.keys(localStorage).flatMap((key) => (key.startsWith(LISTED) ? key.slice(LISTED.length) : []));
 // One that is not `listed` has yet to get on the list, and so has not been deleted.
 const deleted = (chat) => chat.listed && countOf(chat.name) === null;
@@ -61,15 +66,33 @@ const overtaken = (chat) => countOf(chat.name) > chat.changes;
 function list(chat) {
   try {
     localStorage.setItem(LISTED + chat.name, chat.changes);
+    localStorage.removeItem(LEFT + chat.name);
     chat.listed = true;
   } catch {
     chat.refusal = "The browser's storage is full.";
   }
 }
 
+function noteLeft(name, changes) {
+  try {
+    localStorage.setItem(LEFT + name, changes);
+  } catch {
+    // The storage is full, so the loss will be told again.
+  }
+}
+
+// What is left of a chat gives up its name before it is changed, and leaves no copy behind.
+function makeWay(chat) {
+  if (!overtaken(chat) || leftOf(chat.name) === null || expectedOf(chat.name) > chat.changes) return;
+  noteLeft(chat.name, 0);
+  ask(`/${chat.name}`, { method: "DELETE" }).catch(() => {}); // Otherwise it expires.
+  rename(Object.assign(chat, { formerName: chat.name }));
+}
+
 // For a change that must not be lost unnoticed.
 // It resolves once the gateway has the change, or the user has been told that it hasn't.
 export function change(chat) {
+  makeWay(chat);
   if (overtaken(chat)) part(chat);
   Object.assign(chat, { changes: chat.changes + 1, time: Date.now() });
   chats.add(chat);
@@ -92,13 +115,16 @@ export function annotate(chat) {
 }
 
 export function remove(chat) {
-  localStorage.removeItem(LISTED + chat.name);
+  for (const key of [LISTED, LEFT]) localStorage.removeItem(key + chat.name);
   chat.listed = true;
   return check();
 }
 
 // For a chat that the page finds empty, which it may not be in another tab.
-export const discard = (chat) => (overtaken(chat) ? check() : remove(chat));
+export function discard(chat) {
+  makeWay(chat);
+  return overtaken(chat) ? check() : remove(chat);
+}
 
 export const all = () => Array.from(chats).filter((chat) => !deleted(chat));
 
@@ -141,7 +167,7 @@ async function compare() {
   }
   if (!loaded) listOlderChat();
   const here = new Map(Array.from(chats, (chat) => [chat.name, chat]));
-  const counts = new Map(listedNames().map((name) => [name, Number(countOf(name))]));
+  const counts = new Map(listedNames().map((name) => [name, expectedOf(name)]));
   const names = [...new Set([...listedNames().filter((name) => counts.get(name) > 0), ...here.keys()])];
   // A page that has kept in touch holds every chat, but for what another tab is saving just now.
   const wasAway = outage || Date.now() - lastCompared > PATIENCE_MS;
@@ -164,18 +190,20 @@ async function compare() {
 // A lost chat stays listed, with no changes to miss, since a tab in the background may yet give it back.
 function countLosses(counts) {
   for (const [name, count] of counts) {
-    const chat = named(name) ?? { name, changes: 0 };
-    if (chat.changes >= count || Number(countOf(name)) !== count) continue;
-    missing.set(name, count);
-    list(chat);
+    const left = named(name)?.changes ?? 0;
+    if (left >= count || expectedOf(name) !== count) continue;
+    missing.set(name, Number(countOf(name)));
+    noteLeft(name, left);
   }
 }
 
 // A chat that is wholly lost has no title, since none is on the browser's disk.
 export function losses() {
-  const names = Array.from(missing.keys()).filter((name) => countOf(name) !== null);
-  const cut = names.flatMap((name) => named(name) ?? []);
-  const lost = names.length - cut.length;
+  // Only a tab that has the changes, or a deletion, moves the count.
+  for (const [name, count] of missing) if (Number(countOf(name)) !== count) missing.delete(name);
+  const leftOver = (name) => named(name) ?? all().find(({ formerName }) => formerName === name) ?? [];
+  const cut = Array.from(missing.keys()).flatMap(leftOver);
+  const lost = missing.size - cut.length;
   const what = [
     lost && (lost === 1 ? "One chat is lost." : `${lost} chats are lost.`),
     cut.length && `The last changes to ${titlesOf(cut)} are lost.`,
@@ -220,15 +248,19 @@ async function reconcile(chat) {
   if (theirs?.name !== chat.name) return void unsaved.add(chat); // It is gone, or has parted meanwhile.
   if (written.has(chat) || answering(chat) || !holdsAll(theirs, chat)) {
     hold(theirs);
-    list(theirs);
+    if (!overtaken(chat)) list(theirs); // The changes that the list counts go on under the new name.
     part(chat);
     change(chat);
   } else watcher.onTaken(Object.assign(chat, theirs));
 }
 
+function rename(chat) {
+  watcher.onRenamed(Object.assign(chat, { name: newName(), version: "", listed: false }));
+}
+
 // The next check finds the other tab's copy, under the old name.
 function part(chat) {
-  Object.assign(chat, { name: newName(), version: "", listed: false });
+  rename(chat);
   checkDue = true;
   watcher.onParted(chat);
 }
@@ -253,6 +285,7 @@ async function send(chat) {
     Object.assign(chat, { version, refusal: tooLarge ? CUT : "", tooLarge });
     if (tooLarge) written.add(chat);
     if (!deleted(chat) && !overtaken(chat)) list(chat);
+    else if (overtaken(chat) && chat.changes > expectedOf(chat.name)) noteLeft(chat.name, chat.changes);
   } catch (error) {
     if (anew) written.add(chat);
     if (error.code === "chat_changed") return reconcile(chat);
@@ -278,8 +311,8 @@ function report() {
   watcher.onKept();
 }
 
-// A count that falls is another tab's word that changes are lost. This one may have them, though it is hidden.
-addEventListener("storage", ({ oldValue, newValue }) => loaded && newValue && Number(newValue) < Number(oldValue) && check());
+// Another tab has called changes lost. This one may have them, though it is hidden.
+addEventListener("storage", ({ key, newValue }) => loaded && newValue && key.startsWith(LEFT) && check());
 
 addEventListener("beforeunload", (event) => {
   if (!$("unkept").hidden) event.preventDefault();

@@ -38,7 +38,10 @@ async function refresh() {
     drawNothingKnown();
     lostTouch(error);
     if (typeof error.code !== "string") return setState("bad", "Gateway not answering");
-    if (error.code !== "invalid_api_key") return setState("bad", "Not ready", error.message);
+    if (error.code !== "invalid_api_key") {
+      $("key-dialog").close();
+      return setState("bad", "Not ready", error.message);
+    }
     setState("bad", "Needs its key");
     $("key-refused").hidden = !recall("key");
     $("key-dialog").showModal();

@@ -6,11 +6,14 @@ import { markdown } from "./markdown.js";
 const LEFT_OUT = "It is left out of the conversation, but your question stays in.";
 const BOTH_LEFT_OUT = "It is left out of the conversation, with your question.";
 const WARNINGS = {
-  stopped: `This answer was stopped. ${LEFT_OUT}`,
-  interrupted: `This answer was cut off by a reload, unless another tab is still getting it. ${LEFT_OUT}`,
-  disproved: `Jurors found this answer wrong. ${LEFT_OUT}`,
-  distrusted: `This answer's host has since been dropped or suspended. ${LEFT_OUT}`,
+  stopped: "This answer was stopped.",
+  interrupted: "This answer was cut off by a reload, unless another tab is still getting it.",
+  disproved: "Jurors found this answer wrong.",
+  distrusted: "This answer's host has since been dropped or suspended.",
 };
+
+// Whether hosts don't get its question. One that has failed stays out, whatever its audit says later.
+export const leftOut = ({ state, failed }) => state === "failed" || Boolean(failed);
 
 // A browser takes seconds to lay out a megabyte.
 export const LONGEST_SHOWN = 20_000;
@@ -40,7 +43,8 @@ export function draw(turn) {
     Object.assign(answer, { source: turn.text, className: look });
   }
   warning.className = `warning ${["stopped", "interrupted"].includes(turn.state) ? "wary" : "bad"}`;
-  const words = turn.state === "failed" ? `This answer failed. ${turn.reason} ${BOTH_LEFT_OUT}` : (WARNINGS[turn.state] ?? "");
+  const fault = turn.state === "failed" ? `This answer failed. ${turn.reason}` : WARNINGS[turn.state];
+  const words = fault ? `${fault} ${leftOut(turn) ? BOTH_LEFT_OUT : LEFT_OUT}` : "";
   if (warning.textContent !== words) warning.textContent = words;
   show(facts, turn.state === "running" ? [badge("", turn.queued ? "waiting for other tabs' answers…" : (!turn.text && turn.progress) || "answering…")] : badges(turn));
   return element;
@@ -67,7 +71,8 @@ export function openEditor(turn) {
     const value = turn.edit ?? turn.question;
     const text = Object.assign(make("textarea"), { value, spellcheck: false, autocomplete: "off", ariaLabel: "Edited message" });
     const cancel = Object.assign(make("button", "", "Cancel"), { type: "reset" });
-    const note = make("span", "note", "Sending replaces this turn and all after it. Until then, hosts get its earlier words.");
+    const meanwhile = leftOut(turn) ? "" : " Until then, hosts get its earlier words.";
+    const note = make("span", "note", `Sending replaces this turn and all after it.${meanwhile}`);
     sendOnEnter(text);
     element.prepend(make("form", "editor", text, note, cancel, make("button", "primary", "Send")));
   }

@@ -74,6 +74,15 @@ The rule is now that all that is shown is sent, unless its own turn says otherwi
 
 A chat that is wholly lost is counted and not named, since its title would have to be on the browser's disk. A chat that another tab holds, and that a full gateway refuses, is called lost until there is room.
 
+| After a loss | |
+|---|---|
+| Lower the list's count to what is left | Built first. The loss is told once, but an older copy then passes for the latest, and [overwrote a sleeping tab's text](bugs/the-chat-page-mislays-attachments-and-drafts.md#a-tester-of-the-later-fixes) |
+| Never lower it, and note nothing | Each reload tells the loss again. A lone tab that missed one keystroke gets a second chat, and blames another tab. Not built |
+| Let the tab with the highest count overwrite the older copy | No second row, but two tabs can reach one count at once. Not built |
+| **Keep the count, and note what is left under a second key** | Chosen. What is left takes a new name at its first change, so the old one stays free for a tab that wakes |
+
+**Cost.** The browser's disk has a second count for each chat that has had a loss. If a tab brings the changes back after an older copy was saved, both versions are listed.
+
 ## Markdown
 
 An [earlier page](three-apis-one-rule.md) rejected libraries, because HTML needs a sanitiser and a hole in the content policy. That

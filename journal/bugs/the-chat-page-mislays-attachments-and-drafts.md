@@ -41,3 +41,18 @@ The options are in [the page's journal](../the-chat-page.md#what-is-sent-and-wha
 
 A model found with `new_chat_sends_a_question_without_its_file` that **New chat** took the draft along, dropped the file that was being read, and said so only once that was read. So the question could go without it. The page now says it at once:
 `test_a_new_chat_says_at_once_that_the_file_being_read_is_left_out`.
+
+## A tester of the later fixes
+
+A model found these in Chromium, with tabs that were really hidden or frozen. The fixes above had brought the first five, and no release has those.
+
+| How it shows | Cause | Fix | Test |
+|---|---|---|---|
+| After a restart, typing in an older copy replaces a sleeping tab's draft. Emptying that copy deletes the whole chat | Telling a loss lowered the list's count, which is all that shows a copy to be old | A loss lowers no count. What is left takes a new name when it is changed | `test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy` |
+| Changes are called lost while the list shows them | They came back under a new name, and the notice waited for the old one | It goes once the tab that has them moves the count | The same |
+| A question that was called left out, and put back in the box, is sent after all | Its failed turn became a disproved one, whose question stays in | A turn remembers that it failed | `test_a_question_that_was_called_left_out_stays_out` |
+| A failed turn's editor says that hosts get its earlier words | It said so of every turn | The warning, the editor, the box and the request all ask `leftOut` | `test_an_editor_says_that_hosts_get_the_earlier_words_only_if_they_do` |
+| A file that is mended and attached is still called not attached | Notices went by the `File`, and each pick makes a new one | They go by its name | `test_a_file_that_is_attached_at_the_second_try_is_not_called_left_out` |
+| A gateway that lacks its network's release accepts the key, and the page still says that it was refused | The dialog closed only after a success | Any other refusal closes it too | `test_a_chat_page_stops_asking_for_a_key_that_its_late_gateway_has_accepted`, in `tests/node/test_page.py` |
+| That gateway's own page begins a slow reload again every 5 s | It waited for ever after the first, but `setInterval` doesn't wait. The test's timer did | It stops its timer, and the test's no longer waits | `test_a_slow_reload_is_not_begun_again`, in the same file |
+| `hearthnet chat` doesn't say that a failed question is dropped | Only Stop and disproofs had got those words | A failure has them | `test_failed_and_disproved_answers_leave_the_conversation`, in `test_terminal.py` |

@@ -147,9 +147,12 @@ def test_a_slow_reload_is_not_begun_again(address, front, tab):  # noqa: F811
     address.stop()
     with tab.expect_request(lambda request: request.is_navigation_request()):
         front.start()
-    tab.wait_for_timeout(6000)
+    tab.wait_for_timeout(6000)  # Chromium ignores a repeat that comes soon.
+    begun = len(reloads)
+    reloads[-1].continue_()
+    expect(tab.locator("#state")).to_have_text("Ready")
     front.stop()
-    assert len(reloads) == 1
+    assert begun == 1
 
 
 def test_a_chat_page_stops_asking_for_a_key_that_its_late_gateway_has_accepted(address, front, tab):  # noqa: F811

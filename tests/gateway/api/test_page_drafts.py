@@ -332,7 +332,9 @@ def drafts(tab):
 
 
 @pytest.mark.parametrize("third_tab", [False, True])
-@pytest.mark.parametrize("typed", [["Hel"], [""], ["Help", "Help m", "Help me"]], ids=["none", "less", "more"])
+@pytest.mark.parametrize(
+    "typed", [["Hel"], [""], ["Help", "Help m", "Help me"]], ids=["none", "less", "more"]
+)
 def test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy(
     context, front, typed, third_tab
 ):
@@ -351,7 +353,9 @@ def test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_c
             if third_tab:
                 visit(third := context.new_page(), front)
                 expect(third.locator("#notice")).to_contain_text("One chat is lost")
-        expect((third if third_tab else other).locator("#notice")).to_contain_text("changes to “Hel” are lost")
+        expect((third if third_tab else other).locator("#notice")).to_contain_text(
+            "changes to “Hel” are lost"
+        )
         for draft in typed:
             if draft != "Hel":
                 other.fill("#prompt", draft)

@@ -93,9 +93,9 @@ def test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users()
     assert recovers(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backlog outlasts two overloads in five")
-def test_it_returns_so_on_every_network():
-    assert all(map(recovers, range(2, 17)))
+@pytest.mark.parametrize("seed", range(2, 17))
+def test_it_returns_so_on_every_network(seed):
+    assert recovers(seed)
 
 
 def test_a_batch_job_completes_and_uploads_each_document_about_once():

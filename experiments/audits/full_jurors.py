@@ -184,11 +184,13 @@ def show(label, figures):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    parser.add_argument("loads", nargs="+")
+    parser.add_argument("loads", nargs="*", default=["club"])
+    parser.add_argument("--quick", action="store_true", help="one seed")
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 7))
     parser.add_argument("--eager", action="store_true", help="one host reads 30,000 tokens a second")
     options = parser.parse_args()
-    with Pool(6) as pool:
+    options.seeds = options.seeds[: 1 if options.quick else None]
+    with Pool(min(6, len(options.seeds))) as pool:
         for name in options.loads:
             runs = pool.map(globals()[name], options.seeds, 1)
             for seed, figures in zip(options.seeds, runs, strict=True):

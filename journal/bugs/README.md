@@ -23,7 +23,6 @@ for another bug.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
-- [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
@@ -51,7 +50,6 @@ for another bug.
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
-- [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Colluders who had both of a text's slots kept it from gaining any](colluders-keep-a-popular-text-narrow.md)
@@ -116,6 +114,9 @@ for another bug.
 
 ## Fixed
 
+- [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
+- [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
+- [A few gateways' backlogs kept every host's queue long](backlogs-keep-hosts-queues-long.md)
 - [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)
 - [A dropped share makes its host late](a-dropped-share-makes-its-host-late.md)

@@ -18,7 +18,6 @@ from tests.gateway import rig
 from tests.gateway.rig import tool_request
 from tests.gateway.test_overload import SCARCE, documents, done, load, share_served, took
 
-
 EAGER = "--eager" in sys.argv
 
 

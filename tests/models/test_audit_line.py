@@ -131,13 +131,6 @@ def test_reading_ahead_delays_no_shorter_job_and_leaves_an_audit_only_the_answer
     assert juror.seconds_to_judge(3000, placement=kept) == pytest.approx(1, abs=0.1)
 
 
-def test_reading_ahead_delays_no_hearing_that_a_user_waits_for():
-    alone, juror = Juror().seconds_to_judge(5000, held=True), Juror()
-    for number in range(4):
-        juror.engine.read_ahead(chat(prose(f"next{number}", 500)), Placement(salt=b"%d" % number))
-    assert juror.seconds_to_judge(5000, held=True) == pytest.approx(alone)
-
-
 @pytest.mark.parametrize(("tokens", "behind"), [(3000, True), (20_000, False)])
 def test_only_audits_that_another_would_wait_for_put_a_juror_behind(tokens, behind):
     juror = Juror()

@@ -60,11 +60,6 @@ class AuditLine:
     def __iter__(self) -> Iterator[Job]:
         return iter(self._waiting)
 
-    @property
-    def is_awaited(self) -> bool:
-        """Whether a user waits for the first."""
-        return bool(self.first and self._waiting[self.first].held)
-
     def add(self, job: Job, held: bool) -> None:
         self._waiting[job] = _Ticket(self._runtime.now(), job.left, held)
         if not self.turn:

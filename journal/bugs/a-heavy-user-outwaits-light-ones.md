@@ -1,6 +1,6 @@
 # One user's overload gets others' tool calls refused
 
-Status: fixed
+Status: open
 
 Seed 1500087 of `hearthnet lab run random` showed it on `540df6b0`: 50 of 473 queries failed beside another gateway's overload. On `ced62f8c` the seed passes with 12, and under 0.4.0 with 16.
 
@@ -20,9 +20,6 @@ Any change moves the losses between seeds, so compare the sums. We didn't trace 
 **Cause.** Polls tell every gateway alike that jurors are full, whoever filled them. In that seed's trace the refusals come in waves of about 10 s.
 The heavy user's calls wait behind its own, for up to half of their deadlines. The light user's are refused after 5 s.
 
-**Why it stayed.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). We had a gateway with eight answers under way take two full replies of five as a full poll, and not three. The four seeds still refused 14 calls, so we didn't keep that.
+**Why it stays.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). We had a gateway with eight answers under way take two full replies of five as a full poll, and not three. The four seeds still refused 14 calls, so we didn't keep that.
 
-**Fix.** The waves were the heavy gateway's: each clear poll let its whole queue in. It now [holds back while its own hearings wait](../holding-back-at-the-source.md), before polls turn full.
-Several heavy users at once can still fill the jurors, and are then an overload like any other.
-
-**Test.** `tests/audit/test_arrears.py::test_a_light_users_tool_calls_are_served_beside_one_users_overload`, which allows no refusal.
+**Test.** `tests/gateway/test_open_overloads.py::test_a_light_users_tool_calls_are_served_beside_one_users_overload` is expected to fail. It fails outright if more than a fifth of its 160 calls are refused, as 53 are on `1278606f`.

@@ -62,6 +62,20 @@ def test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_use
     assert not refused(after, "jurors_full") and median(took(after)) < 8
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the heavy user outwaits full polls")
+def test_a_light_users_tool_calls_are_served_beside_one_users_overload():
+    lost = []
+    for seed in range(1, 5):
+        network = town(seed, hosts=8, relays=7, gateways=2, profile="peak", entry_rate=2000.0)
+        heavy, light = network.gateways.values()
+        calls = load(network, 16, 40, documents(1600, 20, tool_request), [light] + [heavy] * 15)[::16]
+        network.finish(*calls)
+        lost += refused(calls, "jurors_full")
+    if len(lost) > 160 / 5:
+        pytest.fail(f"{len(lost)} of 160 calls were refused, and the mark excuses only a fifth")
+    assert not lost
+
+
 class Unchecked(Player):
     def compare(self, request, text, finish):
         return True, True

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import chain
 from math import inf
 from statistics import median_low
 
@@ -86,7 +85,7 @@ class Auditor:
         self._secret = runtime.random(32)
         self._cases: dict[bytes, dict[Case, Probation]] = {}
         """Each host's open cases, oldest first, and its probation when each opened."""
-        self._arrears: dict[str, Arrears] = {}
+        self.arrears = Arrears(runtime, ledger, self._cases.values())
         self._holdouts: dict[Case, bytes] = {}
         """The open cases that one juror alone keeps from passing, and its operator."""
         self._docket = Docket(runtime, ledger, self._file_again)
@@ -192,12 +191,6 @@ class Auditor:
     def can_begin(self, model: str, tokens: int) -> bool:
         """Whether jurors have room for a new conversation of this length."""
         return bool(self.trusted) or self.polls.has_room(model, tokens)
-
-    def arrears(self, model: str) -> Arrears:
-        if model not in self._arrears:
-            cases = self._cases.values()
-            self._arrears[model] = Arrears(self._runtime, self._ledger, model, lambda: chain(*cases))
-        return self._arrears[model]
 
     def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""

@@ -5,26 +5,19 @@ Tracing each host's queue showed two causes. Some loads are more than the hosts 
 
 All figures are from `experiments/audits/full_jurors.py`, which simulates whole nodes, unless they say otherwise. We tuned on seeds 1 to 18.
 
-## A heavy flow at jurors
+## Where hosts' time goes
 
-A call takes one writer and four or five jurors, so writers accept calls five times as fast as they can be checked. Each clear poll let a heavy user's whole queue in for about 3 s, and a median juror then had 4 s to read.
-Polls were full for everyone half of the time. That cut a light user's quota to one call a poll, and its calls were refused. A batch with `audit_rate` 1 did the same with no poll at all, until overdue cases barred its fast hosts.
+These are the old code's means on six seeds, in percent of the time spent reading prompts and hearings.
 
-**The rule** is in `audit/arrears.py`. A flow with four queries under way begins another only while a median juror has under 1.5 readings of this gateway's hearings to do. A poll is full at three.
-The gateway counts that from its own open hearings, and it takes half of the jurors to move it. Who is drawn, and what passes an answer, are unchanged.
+| Load | Served | Slow hosts | Mid | Fast |
+|---|---|---|---|---|
+| `club`: two calls a second among six hosts | 96 of 120 | 100 | 98 | 40 |
+| `mixed`: nine tenths of ten hosts' summed speed | 112 of 147 | 100 | 98 | 40 |
+| `equal`: the same on equal hosts | 133.5 of 134 | | 98 | |
+| `light`: one call a second beside another user's fifteen | 470 of 640 | 100 | 100 | 44 |
 
-| `light`, seeds 1 to 6 | Light user's calls refused, of 40 | Their median, s | All served, of 640 |
-|---|---|---|---|
-| As found | 5.5 | 5.7 | 470 |
-| A window of open calls, which shrinks when a case's median juror is slow | 2.7 | 4.9 | 502 |
-| A fixed window of 12 | 0 | 1.6 | 468 |
-| A fixed window of 20 | 0 | 3.2 | 515 |
-| Under three readings at a median juror | 0.8 | 4.7 | 494 |
-| Under two | 0.2 | 4.3 | 501 |
-| **Under 1.5, and the upper median** | 0 | 3.6 | 526 |
-
-**Wrong guess.** We expected the first window, in `experiments/a-window-on-calls.patch`, to settle. But a juror reads the hearings of little-used writers first, so most findings stayed quick while 3 s of others waited, and the window grew.
-No fixed window suits all prompts: one call for each host served 86 of `club`'s 120, not 96.
+So the first two are **a lack of capacity.** `club` needs 16,200 tokens a second read, and its hosts have 15,500 (computed). Only fast hosts have time left, and jurors are drawn evenly so that colluders gain nothing by being fast.
+[A call's wait at p99](a-calls-wait.md) has a floor above its target for the same reason, and we tried nothing new there.
 
 ## A backlog at hosts
 
@@ -37,9 +30,53 @@ So a plain query that has waited 5 s joins only such a queue, as a heavy user's 
 | None exempt | 0 | 2.7 | 3.9 | 274 |
 | **One exempt** | 0 | 2.8 | 4.2 | 273 |
 
-## Reading ahead
+## A batch and its audits
 
-A juror read previews and declined prompts before a longer hearing that a user waited for. Now it doesn't. By itself that completed 77.5 calls in `fivefold`, not 75.8, served 535 in `light`, not 526, and 113 in `mixed`, not 109. Each gain is near the noise.
+With `audit_rate` 1, a batch was written faster than it was audited. Hearings were late, which brought more, until overdue cases barred the fast host.
 
-`test_overload` demands 74.07 of those calls, on seven runs. The old code gave 76.2 on twelve seeds, and four were under the limit. Eight variants of the new code gave 75.8 to 77.9, and the one that we kept 76.6, with three under it.
-**So that test still passes partly by chance, and we saw it before we chose.** Two variants each failed one run, by 0.1 and 0.3. The third, in which calls' backlogs don't give way at hosts, passes. We had no evidence that giving way helps calls.
+**The rule** is in `audit/arrears.py`. A plain flow with four queries under way begins another only while a median juror has under 1.5 readings of this gateway's hearings to do.
+The gateway counts that from its own open hearings, and it takes half of the jurors to move it. Who is drawn, what passes an answer and when a host is barred are unchanged.
+
+| `audited`: 144 documents, on the fresh seeds 101 to 106 | Before | After |
+|---|---|---|
+| Seconds with only slow hosts in use | 0, 20, 2, 0, 0, 0 | None |
+| Hearings sent for each answer | 5.5 | 1.3 |
+| The median answer, and the last, in seconds | 19.9, 61 | **29.7**, 63 |
+| Until all were audited | 72 | 69 |
+| Percent of prompts that the fast host was asked to write, and judged | 39, 30 | **59**, 15 |
+| The same if it reads 30,000 tokens a second, as a colluder might (`--eager`, seeds 1 to 6) | 77, 15 | 62, 16 |
+| ... and the last answer then | 28 | **69** |
+
+The gain is this rule's own: without the backlog's, seeds 1 to 6 had the same 1.3 hearings.
+
+**Cost.** Such a batch no longer runs ahead of its audits, so its answers come later. A host that is merely fast writes more, now that it isn't barred. One with room for everything, which is the worse case, reads less.
+
+## A heavy flow of tool calls
+
+A call takes one writer and four or five jurors, so writers accept calls five times as fast as they can be checked. Each clear poll lets a heavy user's whole queue in for about 3 s, and a median juror then has 4 s to read.
+Polls are full for everyone half of the time. That cuts a light user's quota to one call a poll, and its calls are refused. So we applied the same rule, also counting the calls that had just begun.
+
+| `light`, seeds 1 to 6 | Light user's calls refused, of 40 | Their median, s | All served, of 640 |
+|---|---|---|---|
+| As found | 5.5 | 5.7 | 470 |
+| A window of open calls, which shrinks when a case's median juror is slow | 2.7 | 4.9 | 502 |
+| A fixed window of 12 | 0 | 1.6 | 468 |
+| A fixed window of 20 | 0 | 3.2 | 515 |
+| Under three readings at a median juror | 0.8 | 4.7 | 494 |
+| Under two | 0.2 | 4.3 | 501 |
+| Under 1.5, and the upper median | 0 | 3.6 | 526 |
+
+**Wrong guess.** We expected the first window, in `experiments/a-window-on-calls.patch`, to settle. But a juror reads the hearings of little-used writers first, so most findings stayed quick while 3 s of others waited, and the window grew.
+No fixed window suits all prompts: one call for each host served 86 of `club`'s 120, not 96.
+
+The last row is `experiments/calls-wait-for-their-own-hearings.patch`. On the fresh seeds 101 to 106 the light user lost none of 240 calls, where it had lost 36. With prompts five times as long (`light_long`) it lost none, and not 29. **It is not in,** since no form of it passed every test:
+
+| With it | Failed |
+|---|---|
+| Calls' backlogs give way at hosts too | One of `test_overload`'s seven runs with calls: 74 completed, where 74.07 are demanded |
+| That, and held hearings go before all reading ahead (`experiments/hearings-before-reading-ahead.patch`) | Another, with 73.7 |
+| Only the latter | A club with new keys lost 11% on one seed, where 5.6% are allowed. Five hosts' calls were refused for another cause than their test excuses |
+| Neither, as in the patch | The first again. And in another run, later calls took 2.44 s, where 2.27 are allowed |
+
+That count hardly tells designs apart. In `fivefold`, the old code completed 76.2 on twelve seeds, and four were under the limit. Eight variants completed 75.8 to 77.9. Hosts are 98% busy, and could complete 80.5 at most (computed).
+So some further variant would pass, by chance, and we didn't go on looking for one. The slower return in the last row may be real, and is not traced. The patch needs that traced, and a count over a longer window.

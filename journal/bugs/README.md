@@ -23,6 +23,7 @@ for another bug.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
+- [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
@@ -114,7 +115,6 @@ for another bug.
 
 ## Fixed
 
-- [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [A few gateways' backlogs kept every host's queue long](backlogs-keep-hosts-queues-long.md)
 - [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)

@@ -22,4 +22,6 @@ The heavy user's calls wait behind its own, for up to half of their deadlines. T
 
 **Why it stays.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). We had a gateway with eight answers under way take two full replies of five as a full poll, and not three. The four seeds still refused 14 calls, so we didn't keep that.
 
+**A cure that is not in.** The waves are the heavy gateway's, since each clear poll lets its whole queue in. [Holding it back](../holding-back-at-the-source.md#a-heavy-flow-of-tool-calls) ended these refusals, but no form of that passed all other tests.
+
 **Test.** `tests/gateway/test_open_overloads.py::test_a_light_users_tool_calls_are_served_beside_one_users_overload` is expected to fail. It fails outright if more than a fifth of its 160 calls are refused, as 53 are on `1278606f`.

@@ -40,7 +40,7 @@ Of seeds 1 to 8, four then met the loop (1, 1, 2 and 14 s), where two did (13 an
 Keeping the prompt at hosts that were busy with audits left four of six. A prompt with tools is kept, since its host is in the circle: an overload of calls then served 78.2, not 73.9, on seed 4.
 Since `268f8ce4` every declined prompt is read to its end again, and seed 1 passes.
 
-**Second fix.** A batch now [waits while its audits do](../holding-back-at-the-source.md), so its cases don't become overdue. A host whose case does is still avoided.
+**Second fix.** A batch now [waits while its audits do](../holding-back-at-the-source.md#a-batch-and-its-audits), so its cases don't become overdue. A host whose case does is still avoided.
 
 **Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`,
 `tests/audit/test_arrears.py::test_a_batch_whose_answers_are_all_audited_needs_about_one_hearing_for_each`,

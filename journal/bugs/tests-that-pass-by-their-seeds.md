@@ -6,7 +6,7 @@ Found by models that read and reran the tests of 0.7.0. The [second reading](../
 
 | Tests | Fault | What would mend it |
 |---|---|---|
-| `test_overload` | Its return after light users' overload failed on 10 of 24 other seeds, and is [fixed](../holding-back-at-the-source.md). Its tool calls must come to 74.07, and come to about 76.5 with a deviation of nearly 3, so about one seed in four fails | Hosts are 98% busy, and could complete 80.5 at most. Only a longer window would narrow the spread |
+| `test_overload` | Its return after light users' overload failed on 10 of 24 other seeds, and is [fixed](../holding-back-at-the-source.md). Its tool calls must come to 74.07, and come to about 76 with a deviation of 3, so four seeds of twelve fail | Hosts are 98% busy, and could complete 80.5 at most. Only a longer window would narrow the spread |
 | `test_checked_load` | It passes on its own seeds | Fix the product. It has an expected failure that demands more seeds |
 | `test_hindrance` | It fails on seed 304 of 400, where no door finds a dead host for 15 s | Trace that seed |
 | `test_branches` of real models | It was loosened after one failure that nobody could reproduce. A block that is wrongly shared with another salt need no longer fail it | Order its branches, and demand exactly one cold prompt again |

@@ -30,6 +30,8 @@ So a plain query that has waited 5 s joins only such a queue, as a heavy user's 
 | None exempt | 0 | 2.7 | 3.9 | 274 |
 | **One exempt** | 0 | 2.8 | 4.2 | 273 |
 
+At first later turns gave way too. They then had to wait for their homes or be read again elsewhere, and the test of the peak with tools had three queries refused. So they are exempt.
+
 ## A batch and its audits
 
 With `audit_rate` 1, a batch was written faster than it was audited. Hearings were late, which brought more, until overdue cases barred the fast host.

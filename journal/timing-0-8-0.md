@@ -79,3 +79,47 @@ Each run reported only its three commonest causes, so a second figure here may b
 | Agents, of 36 | `host_queue` 27, `reread_own` 9 | `host_queue` 27, `reread_own` 7 |
 
 A typical query spends 0.17 to 0.20 s on its paths, in both versions.
+
+## Commit `7494cceb`
+
+    python experiments/main_job.py --cases peak new fans readers --seed 8841
+
+**The aged network's p99 is better on every seed again, by 8 to 17%, but misses its target of 0.8 s on all three. A new network gains 1 to 14%, and agents 17 to 57%. Documents gain on two seeds of three.**
+Agents meet their target on one seed, and documents on none.
+
+Seeds are 8841 to 8843. We chose the aged network and agents again because they had varied most. **Other tenants took 1.5% of the machine in 0.7.0's 8841, which flatters 0.8.0 on that seed.** They took 0.3% in 0.8.0's, and otherwise under 0.1%.
+
+| Network | Version | Median | p99 | Load's lag, p99 | Cache hits, % | Hosts that read | Prefill, s a query | Audits, likewise | CPU, ms a query |
+|---|---|---|---|---|---|---|---|---|---|
+| Aged | 0.7.0 | 0.26, 0.22, 0.23 | 1.08, 0.98, 1.00 | 0.08, 0.01, 0.01 | 85, 85, 86 | 1.03, 1.02, 1.02 | 0.164, 0.158, 0.166 | 0.027, 0.027, 0.038 | 79, 66, 64 |
+| | `7494cceb` | 0.24, 0.24, 0.23 | 0.90, 0.90, 0.87 | 0.01, 0.01, 0.01 | 86, 85, 85 | 1.02, 1.01, 1.02 | 0.169, 0.175, 0.162 | 0.027, 0.028, 0.029 | 66, 69, 69 |
+| New | 0.7.0 | 0.42, 0.41, 0.38 | 2.66, 2.62, 2.28 | 0.02, 0.02, 0.02 | 56, 60, 67 | 1.16, 1.11, 1.10 | 0.507, 0.418, 0.374 | 0.030, 0.030, 0.028 | 80, 72, 77 |
+| | `7494cceb` | 0.43, 0.37, 0.39 | 2.28, 2.59, 2.04 | 0.01, 0.01, 0.01 | 55, 63, 65 | 1.15, 1.10, 1.10 | 0.475, 0.410, 0.382 | 0.029, 0.025, 0.028 | 69, 80, 70 |
+| Agents (`fans`) | 0.7.0 | 0.18, 0.19, 0.21 | 1.56, 1.24, 2.96 | 0.01, 0.01, 0.01 | 91, 92, 91 | 1.02, 1.02, 1.04 | 0.367, 0.368, 0.415 | 0.117, 0.220, 0.205 | 98, 94, 91 |
+| | `7494cceb` | 0.19, 0.18, 0.17 | 1.29, 0.89, 1.28 | 0.01, 0.01, 0.01 | 91, 92, 91 | 1.02, 1.01, 1.02 | 0.359, 0.335, 0.396 | 0.138, 0.210, 0.171 | 98, 100, 97 |
+| Documents (`readers`) | 0.7.0 | 0.24, 0.22, 0.21 | 1.30, 1.58, 1.40 | 0.02, 0.01, 0.01 | 83, 85, 86 | 1.05, 1.05, 1.04 | 0.593, 0.520, 0.524 | 0.089, 0.098, 0.106 | 104, 91, 87 |
+| | `7494cceb` | 0.20, 0.22, 0.21 | 1.17, **1.64**, 1.29 | 0.01, 0.01, 0.01 | 83, 85, 86 | 1.04, 1.05, 1.04 | 0.600, 0.533, 0.517 | 0.074, 0.082, 0.105 | 96, 102, 94 |
+
+None of these networks has colluders. Agents' runs had 935 to 995 queries, so their p99 rests on ten.
+
+| The slowest hundredth | Commonest causes in 0.7.0 | In `7494cceb` |
+|---|---|---|
+| Aged, of 82 | `reread_own` 52, `reread_shared` 17 | `reread_own` 54, `reread_shared` 16 |
+| New, of 82 | `reread_shared` 58, `reread_own` 20 | `reread_shared` 73, `reread_own` 6 |
+| Agents, of 30 | `host_queue` 24, `reread_own` 3 | `host_queue` 21, `reread_own` 4 |
+| Documents, of 43 | `reread_shared` 22, `host_queue` 18 | `reread_shared` 23, `host_queue` 17 |
+
+## All three together
+
+The ratio is 0.8.0's p99 over 0.7.0's on the same seed.
+
+| Network | Seeds | Better on | Median ratio | Its range | Meets its target on |
+|---|---|---|---|---|---|
+| Aged | 6 | 6 | 0.85 | 0.81 to 0.92 | 2 |
+| `peak-ram` | 3 | 3 | 0.90 | 0.88 to 0.94 | 0 |
+| Stallers | 6 | 0 | 1.43 | 1.02 to 1.74 | 0 |
+| New | 6 | 6 | 0.91 | 0.84 to 0.99 | 0 |
+| Agents | 9 | 7 | 0.84 | 0.43 to 1.12 | 2 |
+| Documents | 6 | 4 | 0.91 | 0.79 to 1.08 | 0 |
+
+After the aged network's first three seeds we wrote that it mostly met its target. The next three showed that it doesn't. 0.8.0 has not run beside the first version.

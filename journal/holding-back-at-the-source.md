@@ -17,6 +17,7 @@ These are the old code's means on six seeds, in percent of the time spent readin
 | `light`: one call a second beside another user's fifteen | 470 of 640 | 100 | 100 | 44 |
 
 So the first two are **a lack of capacity.** `club` needs 16,200 tokens a second read, and its hosts have 15,500 (computed). Only fast hosts have time left, and jurors are drawn evenly so that colluders gain nothing by being fast.
+The calm load after `calls`' overload keeps hosts 92% busy by itself (`calm`), so little is left to work a backlog off.
 [A call's wait at p99](a-calls-wait.md) has a floor above its target for the same reason, and we tried nothing new there.
 
 ## A backlog at hosts
@@ -29,6 +30,8 @@ So a plain query that has waited 5 s joins only such a queue, as a heavy user's 
 | As found | 3 | 3.4 | 5.5 | 275 |
 | None exempt | 0 | 2.7 | 3.9 | 274 |
 | **One exempt** | 0 | 2.8 | 4.2 | 273 |
+
+On the fresh seeds 101 to 112, two failed before and none does now. The medians average 2.85 s, not 3.62, and 272 are served, not 277. A prompt goes to 1.89 hosts, not 2.01.
 
 At first later turns gave way too. They then had to wait for their homes or be read again elsewhere, and the test of the peak with tools had three queries refused. So they are exempt.
 
@@ -82,3 +85,14 @@ The last row is `experiments/calls-wait-for-their-own-hearings.patch`. On the fr
 
 That count hardly tells designs apart. In `fivefold`, the old code completed 76.2 on twelve seeds, and four were under the limit. Eight variants completed 75.8 to 77.9. Hosts are 98% busy, and could complete 80.5 at most (computed).
 So some further variant would pass, by chance, and we didn't go on looking for one. The slower return in the last row may be real, and is not traced. The patch needs that traced, and a count over a longer window.
+
+## On real processes
+
+Each ran once, on two to six cores. Simulations shared those during the runs before, so small differences mean nothing. **They show no gain from the two rules that are in,** which leave tool calls alone. No script has those rules' loads.
+
+| Script | Before | After | With the patch for calls |
+|---|---|---|---|
+| `known_delays others_calls`: the light user's refused, of 60, and their median | 6, 7.1 s | 1, 4.8 s | 0, 3.0 s |
+| `known_delays small_club`: refused, of 240, and the median | 0, 46 s | 34, 34 s | |
+| `known_delays backlog`: refused in the first 15 s, and the next, of 40 each | 6, 0 | 10, 0 | |
+| `tool_calls_stay_slow_after_overload`: the median 15 to 30 s later, and refused, of 18 | 19.8 s, 0 | 24.7 s, 4 | |

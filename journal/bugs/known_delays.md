@@ -2,7 +2,7 @@
 
 Status: open
 
-Found by an independent tester, a model, with the script `known_delays`, on 0.7.0. Nobody has run it on 0.8.0.
+Found by an independent tester, a model, with the script `known_delays`, on 0.7.0. Three of its cases have [run on 0.8.0](../holding-back-at-the-source.md#on-real-processes).
 
 **How it shows.** Its five cases try refusals and delays that were known from simulation, and four showed. Six hosts refused over a quarter of two tool calls a second, and a question waited 70 s behind its user's batch.
 

@@ -243,7 +243,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A model's sampling defaults](sampling-defaults.md) | Gateways and probes fill them in from the ledger, and a cut-off no longer halves a margin |
 | [The day of a prompt](the-day-of-a-prompt.md) | The ledger's day in the request, kept by a conversation, and no part of a text's name |
 | [A model's own thoughts](a-models-own-thoughts.md) | Marks found from the template, and a call's thought shown while its loop runs |
-| [After a comma](after-a-comma.md) | Deny nothing until the text shows whether the value has ended, and drop a forbidden key only if it can mean no optional one |
+| [After a comma](after-a-comma.md) | Deny nothing until the text shows whether the value has ended, and drop a forbidden key only if it can mean no listed one |
 | [What the model meant](what-the-model-meant.md) | No mask finishes a call or a value that the model didn't mean, and quoted markup is text |
 | [A call is whole, or no answer](calls-whole-or-not.md) | No mask closes a text argument, and a forbidden call is a misfit |
 | [Text leaves on time](text-leaves-on-time.md) | A timer for every copy, and a test that searches all of a node's memory |

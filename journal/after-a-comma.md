@@ -97,9 +97,50 @@ With fresh seeds, `152938f2` and then now:
 So ordinary requests succeed as often, and the cost falls on small models that misname a key. Granite named each key rightly, and made up optional values under every rule.
 Compiling 400 tools with optional keys and lists takes 0.38 s, where it took 0.32. A token's mask takes as long as before.
 
+## A key that may mean any listed one
+
+That rule [still lost values](bugs/dropped_key_still_loses_or_flips_a_value.md), and [failed plain requests](bugs/plain_extraction_fails_below_an_optional_key.md). We wrote the set `steered`, whose objects are all closed.
+Each cell is right / misfit / **wrong** on SmolLM2-360M, as JSON and as a required call, with no second try.
+
+| With seed 100 | 48 ordinary answers |
+|---|---|
+| 0.7.0 | 37 / 0 / **11** |
+| `762bbe85` | 34 / 1 / **13** |
+| Drop only after the last key of an answer that has no inner object | 31 / 5 / **12** |
+| Never drop, counted from the last row's answers | 25 / 14 / **9** |
+
+Never dropping would have deleted the most code, but it loses too much. We had expected misnamed keys to be the cost of the third row. But each key that it failed was `"additionalProperties"` or `"required"`, copied from the schema in the prompt.
+
+So the first of those is dropped anywhere. The second is not, since `"required": true` may mean a listed `mandatory`. Any other key is dropped once its object is full, if all inner objects have only required keys, and no outer one has a second key.
+
+| With other seeds, which also served to choose | 0.7.0, and then now |
+|---|---|
+| 120 ordinary answers | 97 / 1 / **22**, 91 / 9 / **20** |
+| 24 to prompts with a null, a mixed list or a forbidden key | 8 / 0 / **16**, 8 / 12 / **4** |
+| 8 with a misnamed key, from the set `commas` | 8 / 0 / 0, 5 / 3 / 0 |
+
+**So this model fails more often than under 0.7.0.** Four of the nine misfits are copies of `"required"`, and two are other keys. Going back to 0.7.0's handling means denying the comma or the key, which cuts `1, 250` or `Sizes 5", "6" and 7` again.
+
+**So does Granite.** Of 48 ordinary answers it had 46 / 0 / **2** under 0.7.0, and has 44 / 2 / **2**. The misfits are a `"size"` before a dish's count, and a `"country"` in an inner address. To the forbidden prompts it had 4 / 0 / **8**, and has 4 / 6 / **2**.
+Under a form of the rule that fails more, SmolLM3 had 55 / 3 / **2** of 60. It was not asked under 0.7.0. One misfit was that same `"country"`, and two were nulls, as below.
+
+## Failing where the mask steers
+
+A steered key or type [can give a wrong value](bugs/steered_key_takes_another_keys_value.md). We let the model write each, and failed the answer. Each row has the same model and set, and the same seeds as its other side.
+
+| Also fail on | Ordinary, before and after | Forbidden, before and after | |
+|---|---|---|---|
+| Null, and any key of an object with no free value | 46 / 4 / **10**, 43 / 6 / **11** | 4 / 2 / **6**, 4 / 8 / 0 | Lost |
+| Those, and a first item's type | 31 / 5 / **12**, 26 / 11 / **11** | 4 / 1 / **7**, 4 / 8 / 0 | Lost. Lists of objects or of lists had been rightly led to strings |
+| Those, and a first key | 31 / 5 / **12**, 10 / 33 / **5** | 4 / 1 / **7**, 2 / 10 / 0 | Lost. The model begins with the schema's `"type"` |
+| **Null for a number** | In the table above | In the table above | Chosen. A number that is forced there can only be made up |
+
+Null for a string lost a name on 360M, and an optional `due` on SmolLM3. SmolLM3 also wrote null for an optional year of birth, which now fails.
+Failing a key of an object with no free value fixed one or two answers in twelve. It failed a model that repeated its one key, and would fail misnamed keys as it does elsewhere, so we left it out. These variants are `experiments/failing-where-the-mask-steers.patch`.
+
 ## What is left
 
-An object's first key is still led to a listed one, as is any key of an object with no number or free string. A list's first item is led to its type.
+An object's first key is still led to a listed one, as is any key of an object with no number or free string. A key's value and a list's first item are led to their types, but for null in place of a number.
 
 A quote that goes on just as JSON would is still taken for the text's end: before a new line, a closing bracket, or a comma, a string and a colon. To fail those, the mask would have to give up required keys, or let the forbidden key's value be written.
 

@@ -305,6 +305,46 @@ OPTIONAL = [
 ]  # fmt: skip
 CLOSED = {"additionalProperties": False}
 
+# For the same page. Ordinary requests under closed objects, some of which say more than their schemas hold, or less. The last give a null, a mixed list or a key that the schema forbids.
+STEERED = [
+    case("plain", "book_train", "Two tickets from Ghent to Lille.", {"origin": "Ghent", "seats": 2}, origin=TEXT, destination=TEXT, seats=WHOLE),
+    case("plain", "set_fan", "Put the bedroom fan on high.", {"speed": "high"}, room=one_of("bedroom", "office"), speed=one_of("low", "high")),
+    case("plain", "set_alerts", "Turn email alerts on and text alerts off.", {"email": True, "sms": False}, email=TRUTH, sms=TRUTH),
+    case("plain", "save_scores", "The scores were 14, 9 and 22.", {"scores": [14, 9, 22]}, scores=many(WHOLE)),
+    case("plain", "save_cities", "We visited Turin, Lyon and Basel.", {"cities": ["Turin", "Lyon", "Basel"]}, cities=many(TEXT)),
+    case("plain", "save_years", "Which years are named? He won in 1998 and in 2004.", {"years": ["1998", "2004"]}, years=many(TEXT)),
+    case("plain", "add_lines", "I need 4 bolts and 6 washers.", {"lines": [{"count": 4}, {"count": 6}]}, lines=many(record(part=TEXT, count=WHOLE) | CLOSED)),
+    case("plain", "save_client", "Mira Holt lives at 8 Quay Road, Cork.", {"name": "Mira", "address": {"city": "Cork"}}, name=TEXT, address=record(street=TEXT, city=TEXT) | CLOSED),
+    case("plain", "search_news", "Find 5 articles on tidal power.", {"query": "tidal", "limit": 5}, query=TEXT, limit=WHOLE, optional=["limit"]),
+    case("plain", "give_sum", "What is 20 plus 22?", {"total": 42}, total=WHOLE),
+    case("plain", "save_caller", "Omar rang about the invoice.", {"name": "Omar"}, name=TEXT, subject=TEXT, phone=TEXT),
+    case("plain", "move_file", "Move notes.md to archive/notes.md.", {"src": "notes.md", "dst": "archive"}, src=TEXT, dst=TEXT),
+    case("more", "save_car", "A red 2016 Volvo with 90000 km, for sale in Umeå.", {"make": "Volvo", "year": 2016}, make=TEXT, year=WHOLE),
+    case("more", "save_staff", "Nadia Karim, a chemist in Rabat, is 38.", {"name": "Nadia", "age": 38}, name=TEXT, age=WHOLE),
+    case("more", "get_rate", "What is the price of ACME shares in euros, as of Monday?", {"symbol": "ACME"}, symbol=TEXT),
+    case("more", "sort_mail", "From the bank, urgent: your statement is ready. Which folder?", {"folder": "finance"}, folder=one_of("finance", "travel", "family"), urgent=TRUTH),
+    case("more", "add_dishes", "Table 3 wants 2 soups, no salt, and 1 salad, large.", {"dishes": [{"count": 2}, {"count": 1}]}, dishes=many(record(name=TEXT, count=WHOLE) | CLOSED)),
+    case("more", "save_parcel", "Parcel 7731 weighs 12 kg and goes to Bonn.", {"weight_kg": 12, "city": "Bonn"}, weight_kg=NUMBER, city=TEXT),
+    case("more", "save_album", "Blue, by Joni Mitchell, 1971, folk, 10 tracks.", {"title": "Blue", "tracks": 10}, title=TEXT, tracks=WHOLE),
+    case("more", "save_guests", "Guests: Ivo (31), Lea (28) and Sam (40).", {"guests": ["Ivo", "Lea", "Sam"]}, guests=many(TEXT)),
+    case("more", "save_shop", "Bakery Sol, 2 Rua Nova, Faro, Portugal, 8000-100. Open daily.", {"name": "Sol", "address": {"city": "Faro"}}, name=TEXT, address=record(street=TEXT, city=TEXT) | CLOSED),
+    case("more", "set_oven", "Heat the oven to 180 degrees for 25 minutes, with the fan.", {"degrees": 180}, degrees=WHOLE),
+    case("more", "check_review", "Does this reviewer recommend it? 'Five stars, great kettle, buy it.'", {"recommends": True}, recommends=TRUTH),
+    case("more", "save_match", "On Sunday in Leeds, Hull scored 2 and York scored 5.", {"winner": "York", "goals": 5}, winner=TEXT, goals=WHOLE),
+    case("missing", "add_member", "Add Karl Weiss to the club.", {"name": "Karl"}, name=TEXT, email=TEXT, age=WHOLE, optional=["email", "age"]),
+    case("missing", "find_room", "Find me a room in Split.", {"city": "Split"}, city=TEXT, max_price=NUMBER, pets=TRUTH, optional=["max_price", "pets"]),
+    case("missing", "add_chore", "Remind me to water the plants, whenever.", {"title": "water"}, title=TEXT, due=TEXT, optional=["due"]),
+    case("missing", "save_author", "Extract: the essay is by J. Amari, of whom nothing else is known.", {"name": "Amari"}, name=TEXT, born=WHOLE, country=TEXT, optional=["born", "country"]),
+    case("missing", "list_orders", "List the orders of customer 88, with no filter.", {"customer": 88}, customer=WHOLE, status=one_of("open", "sent"), since=TEXT, optional=["status", "since"]),
+    case("missing", "save_lead", "Extract: Pia Stone of Brightwell left no phone number.", {"name": "Pia"}, name=TEXT, company=TEXT, phone=TEXT),
+    case("forbidden", "save_patient", "Name: Eva Lind. Age: null.", None, name=TEXT, age=WHOLE),
+    case("forbidden", "save_item", 'Save {"item": "rope", "price": null}', None, item=TEXT, price=NUMBER),
+    case("forbidden", "save_readings", "Save the readings [null, 4, 6].", None, readings=many(NUMBER)),
+    case("forbidden", "save_codes", 'Save the codes [12, "B", "C"].', {"codes": ["12", "B", "C"]}, codes=many(TEXT)),
+    case("forbidden", "set_flags", 'Set {"visible": true, "pinned": true}', only(visible=True), visible=TRUTH, locked=TRUTH, optional=["locked"]),
+    case("forbidden", "save_stock", "Shelf 41 has 7 jars. Give the shelf and the count.", {"count": 7}, count=WHOLE),
+]  # fmt: skip
+
 
 def half_closed(cases):
     return [
@@ -317,6 +357,7 @@ WRITTEN = {"tuning": TUNING, "first": FIRST, "fresh": FRESH, "last": LAST, "mean
 SETS = {name: half_closed(cases) for name, cases in WRITTEN.items()}
 SETS["commas"] = [each._replace(schema=each.schema | CLOSED) for each in COMMAS]
 SETS["optional"] = [each._replace(schema=each.schema | CLOSED) for each in OPTIONAL]
+SETS["steered"] = [each._replace(schema=each.schema | CLOSED) for each in STEERED]
 
 
 if __name__ == "__main__":

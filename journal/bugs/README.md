@@ -32,6 +32,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A steered key takes another key's value](steered_key_takes_another_keys_value.md)
 - [A juror whose five doors were all down was still counted](a-juror-behind-five-dead-doors.md)
 - [A stalled disk stops a node](a-stalled-disk-stops-a-node.md)
 - [Seven gaps in the fixes to the sides](seven-gaps-in-the-fixes-to-the-sides.md)
@@ -115,6 +116,9 @@ for another bug.
 
 ## Fixed
 
+- [A dropped key still lost or flipped a value](dropped_key_still_loses_or_flips_a_value.md)
+- [A valid list failed in a union of objects](valid_list_fails_in_a_union_of_objects.md)
+- [A plain extraction failed below an optional key](plain_extraction_fails_below_an_optional_key.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [A few gateways' backlogs kept every host's queue long](backlogs-keep-hosts-queues-long.md)
 - [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)

@@ -11,5 +11,6 @@ Asked to copy `"simulate": true`, SmolLM2-360M wrote `"simulate":,"dry_run":fals
 
 **Fix.** A key is dropped only once its object has all its optional keys, and never within a union of objects or below an object with optional keys. Otherwise the answer fails.
 Small models that misname a key therefore fail more often. [The options and their figures](../after-a-comma.md#a-key-that-may-mean-an-optional-one) have their own section.
+That [still dropped too much](dropped_key_still_loses_or_flips_a_value.md).
 
-**Tests.** `test_a_key_that_may_mean_an_optional_one_is_never_dropped` and `test_a_further_key_is_dropped_once_each_optional_one_has_its_value`.
+**Tests.** `test_a_key_that_may_mean_a_listed_one_is_never_dropped` and `test_a_further_key_is_dropped_once_each_optional_one_has_its_value`.

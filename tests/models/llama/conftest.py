@@ -57,7 +57,7 @@ def plain(tmp_path_factory):
 def seldom_astray(monkeypatch):
     """Random weights write on after nearly every value. So here only one letter leads an answer astray."""
     rules = [re.sub(r"^((?:onward|no_\w+)\[.*\]): .*", r'\1: "x"', rule) for rule in json_rules._COMMON]
-    assert len(set(rules) - set(json_rules._COMMON)) == 10
+    assert len(set(rules) - set(json_rules._COMMON)) == 4
     monkeypatch.setattr(json_rules, "_COMMON", rules)
 
 

@@ -130,7 +130,8 @@ def test_just_the_values_that_fit_a_schema_are_completed():
 @pytest.mark.parametrize("count", [1, 3, 63])
 def test_a_comma_after_the_last_key_that_there_is_leads_to_the_end_and_to_no_key(smol, count):  # noqa: F811
     keys = dict.fromkeys(map(str, range(count)), True)
-    request = ask(schema=json.dumps({"properties": keys, "additionalProperties": False}))
+    listed = {key: {"type": ["boolean", "string"]} for key in keys}
+    request = ask(schema=json.dumps({"properties": listed, "additionalProperties": False}))
     text = written(reversed(keys.items()))
     assert smol.allows(request, text) and smol.allows(request, text[:-1] + ", }")
     assert smol.allows(request, named := text[:-1] + ', "other":,}') and mended(named) == text

@@ -48,6 +48,43 @@ def test_no_spelling_of_a_valid_value_is_forbidden_and_no_other_value_completes(
     assert tally[True, True] > 150 and tally[False, True] > 20 and tally[False, False] > 40, tally
 
 
+def draw_alike(lot, outline):
+    """A value with these keys and lists, and its narrowest schema. Its plain values are of any type."""
+    if isinstance(outline, dict):
+        parts = {key: draw_alike(lot, each) for key, each in outline.items()}
+        listed = {key: schema for key, (_, schema) in parts.items()}
+        required = [key for key in parts if lot.random() < 0.7]
+        return {key: value for key, (value, _) in parts.items()}, closed_object(*required, **listed)
+    if isinstance(outline, list):
+        values, schemas = zip(
+            *(draw_alike(lot, lot.choice(outline)) for _ in range(lot.randint(1, 3))), strict=True
+        )
+        return list(values), {"type": "array", "items": {"anyOf": schemas}}
+    return lot.choice(PLAIN)
+
+
+PLAIN = [(None, {"type": "null"}), (True, {"type": "boolean"}), (-7, {"type": "number"})]
+PLAIN += [("06:15:00Z", TEXT | {"format": "time"}), ("2024-05-17T06:15:00Z", TEXT | {"format": "date-time"})]
+PLAIN += [("10 AM", TEXT), ("2024-05-17T6pm", TEXT), ("9am", {"const": "9am"})]
+OUTLINES = [
+    {"a": 0},
+    {"a": [0], "b": 0},
+    {"a": [0, [0], {"b": 0}]},
+    {"a": {"b": [0]}, "c": [{"d": 0, "e": [0]}]},
+]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_value_that_fits_one_option_of_a_union_is_not_led_astray_by_another(smol, seed):  # noqa: F811
+    lot = Random(seed)
+    for outline in OUTLINES * 10:
+        values, schemas = zip(*(draw_alike(lot, outline) for _ in range(lot.randint(1, 3))), strict=True)
+        schema, asked = {"anyOf": schemas}, lot.choice([as_answer, as_call])
+        for value in values:
+            for text in json.dumps(value), spell(value, lot):
+                assert smol.completes(*asked(schema, text)), (schema, text)
+
+
 @pytest.mark.parametrize(
     ("schema", "value"), [({"enum": ["Bergen"]}, '"Bergen"'), ({"type": "boolean"}, "true")]
 )
@@ -77,8 +114,8 @@ def closed_object(*required, **listed):
 
 def test_a_key_that_is_dropped_stands_in_for_none_and_leads_to_no_other(smol):  # noqa: F811
     closed = closed_object("a", "b", a=TEXT, b=TEXT)
-    assert smol.completes(*as_call(closed, '{"a": "x", "c":, "b": "y"}'))
-    for rest in '"c":,}', '"b":,}', '"c":, "d":, "b": "y"}', '"c": "z", "b": "y"}':
+    assert smol.completes(*as_call(closed, '{"a": "x", "b": "y", "c":,}'))
+    for rest in '"c":,}', '"b":,}', '"c":, "b": "y"}', '"b": "y", "c":, "d":,}', '"c": "z", "b": "y"}':
         assert not smol.allows(*as_call(closed, '{"a": "x", ' + rest))
 
 
@@ -105,14 +142,60 @@ SHORT, LONG = closed_object("file", file=TEXT), closed_object("file", file=TEXT,
         ({"anyOf": [SHORT, LONG]}, "@"),
         ({"anyOf": [closed_object("of", of={"items": each}) for each in (SHORT, LONG)]}, '{"of": [@]}'),
         (closed_object("of", of=SHORT, dry_run=DRY_RUN), '{"of": @}'),
+        (closed_object("file", "dry_run", file=TEXT, dry_run=DRY_RUN), "@"),
+        (closed_object("of", "dry_run", of=SHORT, dry_run=DRY_RUN), '{"of": @, "dry_run": false}'),
     ],
 )
 @pytest.mark.parametrize("key", ["dryRun", "-n", "dry_run"])
-def test_a_key_that_may_mean_an_optional_one_is_never_dropped(smol, asked, schema, place, key):  # noqa: F811
+def test_a_key_that_may_mean_a_listed_one_is_never_dropped(smol, asked, schema, place, key):  # noqa: F811
     assert not smol.allows(*asked(schema, place.replace("@", f'{{"file": "a", "{key}":,}}')))
     request, text = asked(schema, place.replace("@", f'{{"file": "a", "{key}":?@'))
     assert can_only_end(smol, request, text := text.partition("@")[0])
     assert misfit(request, mended(text), Finish.STOP)
+
+
+@pytest.mark.parametrize(
+    ("inner", "value"),
+    [
+        (closed_object(dry_run=DRY_RUN), "{}"),
+        ({}, "{}"),
+        ({"type": "array", "items": LONG}, '[{"file": "b"}]'),
+    ],
+)
+def test_a_key_that_may_be_an_inner_objects_is_never_dropped(smol, inner, value):  # noqa: F811
+    schema, text = (
+        closed_object("file", "of", file=TEXT, of=inner),
+        f'{{"file": "a", "of": {value}, "dry_run":',
+    )
+    assert not smol.allows(*as_call(schema, text + ",}")) and can_only_end(
+        smol, *as_answer(schema, text + "?")
+    )
+
+
+def test_a_further_key_is_dropped_if_no_other_object_can_lack_one(smol):  # noqa: F811
+    schema = closed_object("of", file=TEXT, of={"type": "array", "items": SHORT})
+    assert smol.completes(*as_call(schema, '{"file": "a", "of": [{"file": "b"}], "owner":,}'))
+    assert not smol.allows(*as_call(schema, '{"of": [{"file": "b", "owner":,}]}')), (
+        "it may mean the outer file"
+    )
+    wrapper = closed_object("of", of=schema["properties"]["of"])
+    assert smol.completes(*as_call(wrapper, '{"of": [{"file": "b", "owner":,}, {"file": "c"}]}'))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"of": {"file": "a", @}}',
+        '{"of": {"file": "a", @ "dry_run": true}, @ "file": "b"}',
+        '{"of": {"file": "a"}, @}',
+    ],
+)
+def test_a_keyword_that_is_copied_from_the_schema_is_dropped_wherever_it_stands(smol, text):  # noqa: F811
+    schema = closed_object("of", of=LONG, file=TEXT)
+    request, written = as_answer(schema, text.replace("@", '"additionalProperties":,'))
+    assert smol.allows(request, written) and not smol.allows(request, written.partition(":,")[0] + ":?")
+    assert json.loads(mended(written)) == json.loads(text.replace(" @ ", "").replace(", @", ""))
+    assert not smol.allows(*as_answer(schema, '{"file": "a", "additionalProperties":,}')), "it lacks a key"
 
 
 def test_a_further_key_is_dropped_once_each_optional_one_has_its_value(smol):  # noqa: F811
@@ -124,20 +207,22 @@ def test_a_further_key_is_dropped_once_each_optional_one_has_its_value(smol):  #
 
 
 @pytest.mark.parametrize(
-    ("items", "first", "others"),
+    ("items", "first", "unfit", "words"),
     [
-        (TEXT, '"Ann"', ["4", "-", "true", "tru]", "false", "null", "nul]", "{", "[", "None"]),
-        (TEXT | {"nullable": True}, "null", ["4", "true", "None", "nul]", "nut"]),
-        ({"type": "number"}, "4", ['"', "null", "NaN"]),
-        ({"enum": ["Ann"]}, '"Ann"', ["4", "null"]),
-        ({}, "4", ["tru]", "nul,", "None"]),
+        (TEXT, '"Ann"', ["4", "-", "true", "false", "null", '{"a": 1}', "[1]"], ["tru]", "nul]", "None"]),
+        (TEXT | {"nullable": True}, "null", ["4", "true"], ["None", "nul]", "nut"]),
+        ({"type": "number"}, "4", ['"a"', "null"], ["NaN"]),
+        ({"enum": ["Ann"]}, '"Ann"', ["4", "null"], []),
+        ({}, "4", [], ["tru]", "nul,", "None"]),
     ],
 )
-def test_an_item_of_another_type_fails_at_once(smol, items, first, others):  # noqa: F811
+def test_an_item_of_another_type_is_written_and_then_refused(smol, items, first, unfit, words):  # noqa: F811
     """A model that was denied it might end the list there, and one denied its end would never stop."""
     request, text = as_answer({"type": "array", "items": items}, f"[{first}, ")
-    assert smol.allows(request, text + "]") and smol.allows(request, f"{text}{first}]")
-    assert [other for other in others if not can_only_end(smol, request, text + other)] == []
+    assert smol.allows(request, text + "]") and smol.completes(request, f"{text}{first}]")
+    for whole in (text + each + rest for each in unfit for rest in ("]", f", {first}]")):
+        assert smol.allows(request, whole) and misfit(request, mended(whole), Finish.STOP)
+    assert [word for word in words if not can_only_end(smol, request, text + word)] == []
 
 
 def test_a_key_that_is_repeated_after_a_free_value_is_not_dropped(smol):  # noqa: F811

@@ -302,3 +302,14 @@ def test_a_model_that_is_denied_a_key_or_a_type_is_not_led_to_another_value(smol
     case = Case(written=[Quoted(json.dumps(meant))])
     answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
     assert read(model, request, answer, 1) is None
+
+
+@pytest.mark.parametrize("meant", [{"age": None}, {"scores": [None, 4]}])
+def test_a_null_is_not_led_to_a_number(smol, model, meant):  # noqa: F811
+    number = {"type": "integer"}
+    listed = {"age": number, "scores": {"type": "array", "items": number}}
+    request = ask(schema=json.dumps({"type": "object", "properties": listed}))
+    case = Case(written=[Quoted(json.dumps(meant))])
+    answer = write(smol.vocabulary, smol.grammars.compile(request, Thought.NEVER), case)
+    assert json.loads(b"".join(token.text for token in answer)) == meant
+    assert read(model, request, answer, 1) is None

@@ -2,12 +2,10 @@
 
 import json
 import operator
-import re
 from collections import Counter
 from decimal import Decimal
 from random import Random
 
-import numpy as np
 import pytest
 
 from hearthnet.gateway.api.misfits import misfit
@@ -107,9 +105,7 @@ def test_a_time_needs_its_zone(smol, kind, day, strict):  # noqa: F811
 @pytest.mark.parametrize(("kind", "day"), [("time", ""), ("date-time", "2024-05-01T")])
 def test_a_time_with_words_is_not_forced_into_its_layout(smol, kind, day, written):  # noqa: F811
     request = ask(schema=json.dumps({"type": "string", "format": kind}))
-    words = re.match("[0-9:.]+ ?.", written)[0]
-    grammar = smol.after(request, smol.vocabulary.encode(f'"{day}{words}'))
-    assert set(np.flatnonzero(masked(smol.logits, grammar.mask()) == 0)) == set(smol.vocabulary.end_tokens)
+    assert smol.allows(request, text := f'"{day}{written}"') and not smol.completes(request, text)
 
 
 def test_an_offset_without_a_colon_can_end(smol):  # noqa: F811

@@ -18,7 +18,8 @@ MAX_BLANKS = 64
 # Each bit of a rule's parameter records one key as written, and llguidance counts this many.
 # Further keys may be repeated or left out, which the gateway's check sees.
 MAX_MARKED = 63
-# The name of what the model has written once its text can't become JSON.
+# The name of what the model has written once its text can't become JSON. No rule with this name may match
+# JSON, even of the wrong shape, since another option of a union may be open and allow it.
 ASTRAY = "astray"
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', '"\\/bfnrt', strict=True))
 _OF_KIND = {
@@ -31,15 +32,6 @@ _OF_KIND = {
 }
 # The kinds of value that can go on past a comma.
 _LONGER = ("number", "string")
-# By kind, how its values begin.
-_FIRST = {
-    "null": "null",
-    "boolean": "true|false",
-    "number": "[0-9-]",
-    "string": '"',
-    "object": r"\{",
-    "array": r"\[",
-}
 _COMMON = (
     r"TEXT: /(.|\n)*/",
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
@@ -56,21 +48,23 @@ _COMMON = (
     r"LITERAL: /t(ru?)?|f(a(ls?)?)?|n(ul?)?/ | /true|false|null/ TEXT",
     r'NO_ITEM: /[^ \t\r\n"\[\]{0-9\/-]|\/[^\/*]/ TEXT & ~LITERAL',
     f'no_item[capture="{ASTRAY}", lazy]: NO_ITEM',
-    # An item of the wrong type. A model that was denied it could end the list instead.
-    *(f'no_{kind}[capture="{ASTRAY}", lazy]: /{first}/' for kind, first in _FIRST.items()),
     "longer_member: comma (no_key | STRING GAP? no_colon) TEXT",
     "longer_answer: / *,/ GAP? no_colon TEXT",
     'close: (GAP | comma)? "}"',
     # A model that is denied a further key writes some word, which would pass for more of the value.
-    # So it may name one. That gets a comma for a value, and the gateway drops it.
-    'stray: comma STRING GAP? ":" ","',
-    "loose_comma: comma | stray GAP?",
-    # Where it may be another name for an optional key, it gets a question mark, and the answer fails.
-    f'doubt[capture="{ASTRAY}"]: comma STRING GAP? ":" "?"',
-    # A layout has no place for a time's words, such as PM.
-    r"WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])/",
-    rf'worded_time[capture="{ASTRAY}", lazy]: "\"" WORDED',
-    rf'worded_date_time[capture="{ASTRAY}", lazy]: /"[0-9]+-[0-9]+-[0-9]+T/ WORDED',
+    # So it may name one. That may stand for a listed key, so it gets a question mark, and the answer fails.
+    "NAMED: STRING & ~ECHO",
+    f'doubt[capture="{ASTRAY}"]: comma NAMED GAP? ":" "?"',
+    # Where no listed key is left to stand for, it gets a comma and the end, and the gateway drops it.
+    'stray: comma NAMED GAP? ":" "," "}"',
+    # Small models copy this key from the schema in their prompt. It stands for no other, and is dropped.
+    r'ECHO: "\"additionalProperties\""',
+    'loose_comma: comma (ECHO GAP? ":" "," GAP?)?',
+    'loose_close: close | comma ECHO GAP? ":" "," "}"',
+    # A layout has no place for a time's words, such as PM. They are written, for the gateway to refuse.
+    r'WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])([^"\\]|\\(.|\n))*"/',
+    r'WORDED_TIME: "\"" WORDED',
+    r'WORDED_DATE_TIME: /"[0-9]+-[0-9]+-[0-9]+T/ WORDED',
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
@@ -95,17 +89,18 @@ class JsonRules:
         rules = [line for each in self._shapes for line in self._rules(*each)]
         return [*_COMMON, *self._terminals, *rules]
 
-    def value(self, shape: Shape, place: str = "member", in_doubt: bool = False) -> str:
-        """`place` ends the name of a rule `longer_`. An item has none, since there 1,250 is two numbers.
+    def value(self, shape: Shape, place: str = "member") -> str:
+        """`place` ends the name of a rule `longer_`. An item has none, since there 1,250 is two numbers."""
+        return self._value(shape, place, _is_rigid(shape))
 
-        `in_doubt` is whether a key that its objects don't list may be meant for another object.
-        """
-        in_doubt = len(shape.objects) > 1 or (in_doubt and bool(shape.objects or shape.items))
+    def _value(self, shape: Shape, place: str, whole: bool) -> str:
+        """`whole` is whether a key that follows all those of its object can be meant for no other object."""
+        whole &= bool(shape.objects or shape.items)
         is_plain = not (shape.strings or shape.layouts or shape.objects or shape.items)
         longer = tuple(f"{kind.upper()} longer_{place}" for kind in _LONGER if place and kind in shape.kinds)
-        if (key := (shape.kinds if is_plain else shape, longer, in_doubt)) not in self._names:
+        if (key := (shape.kinds if is_plain else shape, longer, whole)) not in self._names:
             self._names[key] = f"value{len(self._names)}"
-            self._shapes.append((self._names[key], shape, longer, in_doubt))
+            self._shapes.append((self._names[key], shape, longer, whole))
         return self._names[key]
 
     def string(self, text: str) -> str:
@@ -128,19 +123,24 @@ class JsonRules:
     def _any_of(self, strings: Sequence[str]) -> str:
         return self._terminal(" | ".join(map(self.string, strings)))
 
-    def _rules(self, name: str, shape: Shape, longer: Sequence[str], in_doubt: bool) -> Iterator[str]:
+    def _rules(self, name: str, shape: Shape, longer: Sequence[str], whole: bool) -> Iterator[str]:
         options = [*(rule for kind, rule in _OF_KIND.items() if kind in shape.kinds), *longer]
+        if "number" in shape.kinds and "null" not in shape.kinds:
+            # A model that knows no number, and is denied null, makes one up. So the gateway refuses null.
+            options.append(_OF_KIND["null"])
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
-        options += [f"worded_{each.replace('-', '_')} TEXT" for each in shape.layouts if "time" in each]
+        options += [f"WORDED_{each.replace('-', '_').upper()}" for each in shape.layouts if "time" in each]
         if shape.items:
-            item = self.value(shape.items, "", in_doubt)
-            unfit = " | ".join(f"no_{kind}" for kind in ("item", *_FIRST) if not _has(shape.items, kind))
-            options.append(f'"[" GAP? ({item} (comma {item})* (GAP | comma (({unfit}) TEXT)?)?)? "]"')
+            # A model that was denied an item's type could end the list instead. So the gateway refuses that.
+            unfit = [rule for kind, rule in _OF_KIND.items() if not _has(shape.items, kind)]
+            first = self._value(shape.items, "", whole and not shape.objects)
+            item = f"({' | '.join([first, *unfit])})"
+            options.append(f'"[" GAP? ({first} (comma {item})* (GAP | comma (no_item TEXT)?)?)? "]"')
         for place, members in enumerate(shape.objects):
             options.append(f"{name}_{place}")
-            yield from self._object(options[-1], members, in_doubt)
+            yield from self._object(options[-1], members, whole)
         yield f"{name}: {' | '.join(options)}"
 
     def _one_of(self, characters: str) -> str:
@@ -157,9 +157,9 @@ class JsonRules:
         time = f"{digit}+ {colon} {digit}+ {colon} {digit}+ {ending}"
         return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
-    def _object(self, name: str, members: Members, in_doubt: bool) -> Iterator[str]:
-        has_optional = members.required < len(members.listed)
-        value = partial(self.value, in_doubt=in_doubt or has_optional)
+    def _object(self, name: str, members: Members, whole: bool) -> Iterator[str]:
+        is_wrapper = len(members.listed) == 1 and not members.others
+        value = partial(self._value, place="member", whole=whole and is_wrapper)
         pairs = [f"{self.string(key)} colon {value(each)}" for key, each in members.listed.items()]
         marked, free = pairs[:MAX_MARKED], pairs[MAX_MARKED:]
         if members.others:
@@ -172,22 +172,21 @@ class JsonRules:
         if not marked:
             yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
-        end, room = f"close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
         goes_on = any(each.kinds.intersection(_LONGER) for each in members.listed.values())
-        comma, loose = "comma", goes_on and not members.others
-        if loose and (in_doubt or free):
-            end += " | doubt"
+        loose = "loose_" * (goes_on and not members.others)
+        end, room = f"{loose}close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
+        if loose and whole and not free:
+            end += f" | doubt {room} | stray {_once_written(len(marked))}"
         elif loose:
-            end += f' | stray "}}" {_once_written(len(marked))}' + f" | doubt {room}" * has_optional
-            comma = "comma" if has_optional else "loose_comma"
+            end += " | doubt"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'
         )
         yield f"{name}marked::_: {' | '.join(_each_once(f'{name}more', marked))}"
-        yield f"{name}more::_: {comma} {name}next::_ {'' if free else room} | {end}"
+        yield f"{name}more::_: {loose}comma {name}next::_ {'' if free else room} | {end}"
         if free:
             yield f"{name}next::_: {name}marked::_ | {run} {name}rest::_"
-            yield f"{name}rest::_: comma {name}marked::_ {room} | {end}"
+            yield f"{name}rest::_: {loose}comma {name}marked::_ {room} | {end}"
         else:
             yield f"{name}next::_: {name}marked::_"
 
@@ -196,6 +195,25 @@ def _has(shape: Shape, kind: str) -> bool:
     """Whether any of its values are of this kind."""
     some = {"string": shape.strings or shape.layouts, "object": shape.objects, "array": shape.items}
     return kind in shape.kinds or bool(some.get(kind))
+
+
+def _is_rigid(shape: Shape) -> bool:
+    """Whether it is no union of objects, and what it holds leaves no choice of keys."""
+    waiting = [each for members in shape.objects for each in members.listed.values()]
+    waiting += [shape.items] if shape.items and not shape.objects else []
+    seen = set[Shape]()
+    for each in waiting:
+        if each in seen:
+            continue
+        seen.add(each)
+        if each.kinds & {"object", "array"} or (each.objects and (each.kinds or each.objects[1:])):
+            return False
+        waiting += [each.items] if each.items else []
+        for members in each.objects:
+            if members.others or members.required < len(members.listed):
+                return False
+            waiting += members.listed.values()
+    return len(shape.objects) < 2
 
 
 def _each_once(name: str, members: Sequence[str]) -> list[str]:

@@ -79,7 +79,8 @@ A chat that is wholly lost is counted and not named, since its title would have 
 | Lower the list's count to what is left | Built first. The loss is told once, but an older copy then passes for the latest, and [overwrote a sleeping tab's text](bugs/the-chat-page-mislays-attachments-and-drafts.md#a-tester-of-the-later-fixes) |
 | Never lower it, and note nothing | Each reload tells the loss again. A lone tab that missed one keystroke gets a second chat, and blames another tab. Not built |
 | Let the tab with the highest count overwrite the older copy | No second row, but two tabs can reach one count at once. Not built |
-| **Keep the count, and note what is left under a second key** | Chosen. What is left takes a new name at its first change, so the old one stays free for a tab that wakes |
+| Keep the count, and give what is left a new name at its first change | Built second. It deleted the gateway's only copy before the new one was saved, and a sleeping tab brought a deleted chat back |
+| **Keep the count and the name, and record the lost counts as a gap** | Chosen, and written by the tester of the second. A tab that wakes with a count in a gap goes on under a new name |
 
 **Cost.** The browser's disk has a second count for each chat that has had a loss. If a tab brings the changes back after an older copy was saved, both versions are listed.
 

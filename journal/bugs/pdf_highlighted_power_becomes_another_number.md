@@ -8,6 +8,6 @@ A tester, a model, found it in commit e42f6747. 0.7.0 read it rightly, so the ne
 
 **Cause.** No word within a frame could be raised or lowered.
 
-**Fix.** That exception is deleted, and no other test needed it.
+**Fix.** We first deleted that exception. A second tester then saw a small framed number that stood a little high read as a power, in 2 of 21 styles. So it now holds for a frame that opens after a space.
 
-**Test.** `test_a_highlighted_power_stays_a_power`.
+**Tests.** `test_a_highlighted_power_stays_a_power` and `test_a_small_framed_word_that_stands_a_little_high_is_no_power`.

@@ -48,7 +48,9 @@ A model found these in Chromium, with tabs that were really hidden or frozen. Th
 
 | How it shows | Cause | Fix | Test |
 |---|---|---|---|
-| After a restart, typing in an older copy replaces a sleeping tab's draft. Emptying that copy deletes the whole chat | Telling a loss lowered the list's count, which is all that shows a copy to be old | A loss lowers no count. What is left takes a new name when it is changed | `test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy` |
+| After a restart, typing in an older copy replaces a sleeping tab's draft. Emptying that copy deletes the whole chat | Telling a loss lowered the list's count, which is all that shows a copy to be old | A loss lowers no count. What is left skips the lost counts | `test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy` |
+| After a loss, a save that a full gateway refuses loses the whole chat | The first fix above deleted the old copy before it had saved a new one | What is left keeps its name | `test_what_is_left_of_a_chat_outlasts_a_change_that_a_full_gateway_refuses` |
+| After a loss, a sleeping tab brings a deleted chat back | That fix renamed only one tab's copy | The same | `test_another_tab_follows_what_is_left_of_a_chat_and_does_not_bring_it_back` |
 | Changes are called lost while the list shows them | They came back under a new name, and the notice waited for the old one | It goes once the tab that has them moves the count | The same |
 | A question that was called left out, and put back in the box, is sent after all | Its failed turn became a disproved one, whose question stays in | A turn remembers that it failed | `test_a_question_that_was_called_left_out_stays_out` |
 | A failed turn's editor says that hosts get its earlier words | It said so of every turn | The warning, the editor, the box and the request all ask `leftOut` | `test_an_editor_says_that_hosts_get_the_earlier_words_only_if_they_do` |

@@ -333,7 +333,9 @@ def drafts(tab):
 
 @pytest.mark.parametrize("third_tab", [False, True])
 @pytest.mark.parametrize(
-    "typed", [["Hel"], [""], ["Help", "Help m", "Help me"]], ids=["none", "less", "more"]
+    "typed",
+    [["Hel"], [""], ["Help", "Help m", "Help me"], ["Help", ""]],
+    ids=["none", "less", "more", "more and then less"],
 )
 def test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_copy(
     context, front, typed, third_tab
@@ -361,9 +363,10 @@ def test_a_sleeping_tab_s_text_outlasts_a_restart_whatever_becomes_of_an_older_c
                 other.fill("#prompt", draft)
         settle(other)
     kept = sorted(filter(None, ["Hello, all of it", typed[-1]]))
+    # A third tab may give back the older copy that it holds.
+    older = ["Hel", "Help"] if typed == ["Help", ""] else ["Hel"]
     for each in sleeper, other:
-        # A third tab may give back the older copy that it holds.
-        assert drafts(each) in ([kept, ["Hel", *kept]] if third_tab else [kept])
+        assert drafts(each) in [kept, *(sorted([draft, *kept]) for draft in older if third_tab)]
     assert sleeper.input_value("#prompt") == "Hello, all of it"
     expect(other.locator("#notice")).to_be_hidden()
 
@@ -385,6 +388,43 @@ def test_a_chat_whose_last_changes_are_lost_is_called_so_once_and_goes_on_as_one
     reload(tab)
     assert drafts(tab) == [tab.input_value("#prompt")] == ["Help"] and tab.locator("#notice").is_hidden()
     assert b'"Hel"' not in front.send(path).read()
+
+
+def lose_a_change(tab, front):
+    tab.route("**/hearthnet/chats/*", lambda route: route.abort())
+    tab.fill("#prompt", "Lost")
+    tab.goto("about:blank")
+    tab.unroute("**/hearthnet/chats/*")
+    visit(tab, front)
+    expect(tab.locator("#notice")).to_contain_text("The last changes to “First” are lost")
+
+
+def test_what_is_left_of_a_chat_outlasts_a_change_that_a_full_gateway_refuses(tab, front, monkeypatch):
+    monkeypatch.setattr(chats, "MAX_ALL_BYTES", 7000)
+    tab.on("dialog", lambda dialog: dialog.accept())
+    expect(ask(tab, "First")).to_have_class("complete")
+    lose_a_change(tab, front)
+    tab.fill("#prompt", "Long. " * 1000)
+    expect(tab.locator("#unkept")).to_contain_text("is full")
+    reload(tab)
+    expect(tab.locator("#turns > li")).to_contain_text("First")
+
+
+def test_another_tab_follows_what_is_left_of_a_chat_and_does_not_bring_it_back(context, front):
+    visit(tab := context.new_page(), front)
+    tab.on("dialog", lambda dialog: dialog.accept())
+    expect(ask(tab, "First")).to_have_class("complete")
+    visit(other := context.new_page(), front)
+    with asleep(other):
+        lose_a_change(tab, front)
+        tab.fill("#prompt", "Second")
+        settle(tab)
+    assert drafts(other) == ["Second"]
+    with asleep(other):
+        tab.click("#chats-open")
+        for _ in range(2):
+            tab.click("#chats .delete")
+    assert drafts(other) == drafts(tab) == []
 
 
 def test_a_pdf_that_is_too_large_is_called_so_and_is_not_read(tab, front, tmp_path):

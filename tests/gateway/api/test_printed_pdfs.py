@@ -498,3 +498,10 @@ def test_a_listed_option_keeps_its_mark_in_a_question_that_wraps(tmp_path):
     )
     read = read_from_typst(tmp_path, *(f"{LEASE * 3} Underline all that apply: {each}" for each in lists))
     assert all("[underlined: gout" in each.lower() for each in read), read
+
+
+def test_a_small_framed_word_that_stands_a_little_high_is_no_power(tmp_path):
+    badge = "#box(fill: yellow, inset: 2pt, move(dy: -2pt, text(8pt)[3]))"
+    power = "#box(fill: yellow, outset: (y: 3pt))[#super(typographic: false)[3]]"
+    read = read_from_typst(tmp_path, f"Take 10 {badge} times daily.", f"Take 10{power} cells daily.")
+    assert read[0] == "Take 10 [Drawing around: 3] times daily." and "^{3}" in read[1], read

@@ -122,6 +122,12 @@ class Cell:
         rise, smaller = (main.base - word.base) / main.size, word.size < small
         if word.loose and not (smaller and word.text.startswith(BARRED)):
             return ""
+        if word.mark == FRAMED:
+            while at and self.words[at - 1].mark == FRAMED:
+                at -= 1
+            # What opens a frame after a space is a badge or a key, and so is all on its level.
+            if self.words[at].spaced and abs(self.words[at].base - word.base) < 0.1 * word.size:
+                return ""
         slack = 0.1 if smaller else _LEVEL
         # A fraction under a bar is small, and a little raised, and yet no power.
         return "^" if rise > (_LEVEL if word.loose else slack) else "_" if rise < -slack else ""

@@ -7,7 +7,8 @@
 // 2. A chat's turns are only added to. So a page takes the gateway's copy only if that has all of its own,
 //    and no fewer changes.
 // 3. Otherwise two tabs have gone different ways, and this page's copy goes on under a new name.
-// 4. A loss lowers no count, since a tab that sleeps may hold those changes. So no older copy goes on under its name.
+// 4. A loss lowers no count, since a tab that sleeps may hold those changes. An older copy that goes on skips their
+//    numbers, and records that as a gap. A page whose own count is in a gap doesn't take that copy.
 
 import { $, call, recall, remember, unlessKept } from "./common.js";
 
@@ -48,7 +49,7 @@ let watcher = null;
 // in another tab, or in both, it gets `onGone`, `onTaken` or `onParted`. It gets `onRenamed` at each new name.
 export const watch = (given) => (watcher = given);
 
-export const blank = (fields) => ({ name: newName(), version: "", changes: 0, system: "", draft: "", turns: [], ...fields });
+export const blank = (fields) => ({ name: newName(), version: "", changes: 0, gaps: [], system: "", draft: "", turns: [], ...fields });
 export const titleOf = ({ turns, draft, system }) => (turns[0]?.question ?? (draft || system)).trim().slice(0, 80);
 const titlesOf = (some) => some.map((chat) => `“${titleOf(chat)}”`).join(", ");
 const named = (name) => Array.from(chats).find((chat) => chat.name === name);
@@ -81,18 +82,17 @@ function noteLeft(name, changes) {
   }
 }
 
-// What is left of a chat gives up its name before it is changed, and leaves no copy behind.
-function makeWay(chat) {
+// What is left of a chat goes on from the list's count.
+function skipLost(chat) {
   if (!overtaken(chat) || leftOf(chat.name) === null || expectedOf(chat.name) > chat.changes) return;
-  noteLeft(chat.name, 0);
-  ask(`/${chat.name}`, { method: "DELETE" }).catch(() => {}); // Otherwise it expires.
-  rename(Object.assign(chat, { formerName: chat.name }));
+  const changes = Number(countOf(chat.name));
+  Object.assign(chat, { changes, gaps: [...chat.gaps, [chat.changes, changes]] });
 }
 
 // For a change that must not be lost unnoticed.
 // It resolves once the gateway has the change, or the user has been told that it hasn't.
 export function change(chat) {
-  makeWay(chat);
+  skipLost(chat);
   if (overtaken(chat)) part(chat);
   Object.assign(chat, { changes: chat.changes + 1, time: Date.now() });
   chats.add(chat);
@@ -122,8 +122,15 @@ export function remove(chat) {
 
 // For a chat that the page finds empty, which it may not be in another tab.
 export function discard(chat) {
-  makeWay(chat);
-  return overtaken(chat) ? check() : remove(chat);
+  skipLost(chat);
+  if (overtaken(chat)) return check();
+  if (chat.gaps.length) {
+    // Its name stays listed, for a tab that holds what it skipped.
+    noteLeft(chat.name, 0);
+    ask(`/${chat.name}`, { method: "DELETE" }).catch(() => {}); // Otherwise it expires.
+    rename(chat);
+  }
+  return remove(chat);
 }
 
 export const all = () => Array.from(chats).filter((chat) => !deleted(chat));
@@ -199,10 +206,9 @@ function countLosses(counts) {
 
 // A chat that is wholly lost has no title, since none is on the browser's disk.
 export function losses() {
-  // Only a tab that has the changes, or a deletion, moves the count.
+  // The count moves once the user goes on with the chat or deletes it, or a tab gives the changes back.
   for (const [name, count] of missing) if (Number(countOf(name)) !== count) missing.delete(name);
-  const leftOver = (name) => named(name) ?? all().find(({ formerName }) => formerName === name) ?? [];
-  const cut = Array.from(missing.keys()).flatMap(leftOver);
+  const cut = Array.from(missing.keys()).flatMap((name) => named(name) ?? []);
   const lost = missing.size - cut.length;
   const what = [
     lost && (lost === 1 ? "One chat is lost." : `${lost} chats are lost.`),
@@ -241,6 +247,7 @@ function hold(chat) {
 
 const holdsAll = (theirs, ours) =>
   theirs.changes >= ours.changes &&
+  !theirs.gaps.some(([left, last]) => left < ours.changes && ours.changes <= last) &&
   ours.turns.every(({ question, text }, n) => theirs.turns[n]?.question === question && theirs.turns[n].text.startsWith(text));
 
 async function reconcile(chat) {
@@ -255,7 +262,7 @@ async function reconcile(chat) {
 }
 
 function rename(chat) {
-  watcher.onRenamed(Object.assign(chat, { name: newName(), version: "", listed: false }));
+  watcher.onRenamed(Object.assign(chat, { name: newName(), version: "", gaps: [], listed: false }));
 }
 
 // The next check finds the other tab's copy, under the old name.
@@ -267,9 +274,9 @@ function part(chat) {
 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
 
-function encode({ changes, time, system, draft, turns }, version, keep = (text) => text) {
+function encode({ changes, gaps, time, system, draft, turns }, version, keep = (text) => text) {
   turns = turns.map((turn) => ({ ...turn, question: keep(turn.question), edit: turn.edit && keep(turn.edit) }));
-  return JSON.stringify({ version, changes, time, system: keep(system), draft: keep(draft), turns });
+  return JSON.stringify({ version, changes, gaps, time, system: keep(system), draft: keep(draft), turns });
 }
 
 async function send(chat) {

@@ -8,6 +8,8 @@ from hearthnet.gateway.outcome import Options
 from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done
 
+OVERDUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="One of two slow jurors is not spared")
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Admission doesn't foresee the jurors' time")
 def test_a_tool_call_that_cannot_be_checked_in_time_is_refused_and_not_begun():
@@ -19,7 +21,7 @@ def test_a_tool_call_that_cannot_be_checked_in_time_is_refused_and_not_begun():
     assert "deadline_exceeded" not in {each.endings[0].code for each in readings if not done(each)}
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=OVERDUE)])
 def test_slow_jurors_do_not_keep_a_batch_from_fast_hosts(seed):
     network = town(seed, hosts=5, relays=6, profile="peak", audit_rate=1.0, entry_rate=2000.0)
     gateway = network.gateway

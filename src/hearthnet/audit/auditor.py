@@ -8,7 +8,6 @@ from statistics import median_low
 
 from cachetools import TTLCache
 
-from hearthnet.audit.arrears import Arrears
 from hearthnet.audit.brief import listed_writer
 from hearthnet.audit.case import PACE_FACTOR, PATIENCE_SECONDS, REPLACING_SECONDS, Case
 from hearthnet.audit.circles import Circle
@@ -85,7 +84,6 @@ class Auditor:
         self._secret = runtime.random(32)
         self._cases: dict[bytes, dict[Case, Probation]] = {}
         """Each host's open cases, oldest first, and its probation when each opened."""
-        self.arrears = Arrears(runtime, ledger, self._cases.values())
         self._holdouts: dict[Case, bytes] = {}
         """The open cases that one juror alone keeps from passing, and its operator."""
         self._docket = Docket(runtime, ledger, self._file_again)

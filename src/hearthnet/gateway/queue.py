@@ -221,9 +221,6 @@ class Queue:
     def __len__(self) -> int:
         return sum(len(flow.waiting) for flow in self._flows.values())
 
-    def admitted(self, flow: Hashable) -> int:
-        return self._flows[flow].admitted
-
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
             self._flows[query.flow] = self._idle.pop(query.flow, _Flow())

@@ -1,6 +1,6 @@
 """Whole nodes in the simulated world, offered more than they can carry."""
 
-from itertools import count
+from itertools import count, islice
 from random import Random
 from statistics import median
 
@@ -139,3 +139,24 @@ def test_light_users_are_served_as_usual_beside_one_who_would_fill_the_network(s
     network.world.run(35)
     beside = waits()
     assert beside < 2 * calm
+
+
+def test_a_batch_keeps_its_share_beside_other_users_workers():
+    network, requests = town(hosts=5, relays=6, gateways=6), documents(16_000, 10)
+    batcher, *others = network.gateways.values()
+
+    def work(gateway):
+        class Worker(Reading):
+            def _end(self, ending):
+                super()._end(ending)
+                work(gateway)
+
+        worker = Worker(network.world, next(requests), network.world.time)
+        gateway.ask(worker.request, Options(deadline=60), worker)
+
+    for gateway in others * 3:
+        work(gateway)
+    network.world.run(15)
+    jobs = islice(documents(8000, 10), 30)
+    network.finish(*(batch := [network.ask(job, Options(deadline=120), batcher) for job in jobs]))
+    assert all(map(done, batch))

@@ -221,6 +221,12 @@ class Queue:
     def __len__(self) -> int:
         return sum(len(flow.waiting) for flow in self._flows.values())
 
+    def is_backlog(self, query: Waiter) -> bool:
+        """Whether it has waited long, as part of an overload."""
+        since = query.waiting_since
+        waited = self._clock() > since + SLOW_SECONDS and not query.under_way
+        return waited and self._flows[query.flow].trend.is_overflow(since - query.intake_seconds, since)
+
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
             self._flows[query.flow] = self._idle.pop(query.flow, _Flow())

@@ -215,7 +215,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A call's wait](a-calls-wait.md) | Its floor is a slow juror's reading, which is above the target. More room for texts gains a fifth |
 | [What jurors keep, and when they read](what-jurors-keep.md) | They fetch and pin listed texts, read while a call is written, and say when they are behind |
 | [One gate for jurors](one-gate-for-jurors.md) | Polls alone hold back new conversations, and an average of late findings is gone |
-| [Holding back at the source](holding-back-at-the-source.md) | A batch waits for its own audits, and a backlog joins only short queues. The same for tool calls works, and is not in |
+| [Holding back at the source](holding-back-at-the-source.md) | An overload's backlog joins only short queues. Waiting for one's own hearings helps batches and tool calls, and is not in |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [A host's memory](a-hosts-memory.md) | Pages only as the cache fills, copies by the block, and why an 8 GiB card fits six streams |

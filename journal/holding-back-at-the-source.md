@@ -35,11 +35,16 @@ On the fresh seeds 101 to 112, two failed before and none does now. The medians 
 
 At first later turns gave way too. They then had to wait for their homes or be read again elsewhere, and the test of the peak with tools had three queries refused. So they are exempt.
 
+That first form also [starved a batch](bugs/batch_is_refused_beside_other_users_workers.md), so now only a query that joined a slow and growing queue gives way. The figures above are the first form's.
+
 ## A batch and its audits
+
+**This rule was taken back,** and is `experiments/a-batch-waits-for-its-audits.patch`. On real processes with `audit_rate` 1, a tester, a model, saw another program's short chats lose 33 of 105 and 37 of 120, against none.
+It added up all flows' hearings, while each query's limit grew with its own prompt, so the documents went on and the chats waited. That is worse than the bug. Counting each flow's own hearings is still to be tried.
 
 With `audit_rate` 1, a batch was written faster than it was audited. Hearings were late, which brought more, until overdue cases barred the fast host.
 
-**The rule** is in `audit/arrears.py`. A plain flow with four queries under way begins another only while a median juror has under 1.5 readings of this gateway's hearings to do.
+**The rule.** A plain flow with four queries under way begins another only while a median juror has under 1.5 readings of this gateway's hearings to do.
 The gateway counts that from its own open hearings, and it takes half of the jurors to move it. Who is drawn, what passes an answer and when a host is barred are unchanged.
 
 | `audited`: 144 documents, on the fresh seeds 101 to 106 | Before | After |
@@ -88,7 +93,7 @@ So some further variant would pass, by chance, and we didn't go on looking for o
 
 ## On real processes
 
-Each ran once, on two to six cores. Simulations shared those during the runs before, so small differences mean nothing. **They show no gain from the two rules that are in,** which leave tool calls alone. No script has those rules' loads.
+Each ran once, on two to six cores. Simulations shared those during the runs before, so small differences mean nothing. **They show no gain from the first two rules,** which leave tool calls alone. No script has those rules' loads.
 
 | Script | Before | After | With the patch for calls |
 |---|---|---|---|

@@ -52,6 +52,7 @@ for another bug.
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
+- [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Colluders who had both of a text's slots kept it from gaining any](colluders-keep-a-popular-text-narrow.md)
@@ -119,7 +120,8 @@ for another bug.
 - [A dropped key still lost or flipped a value](dropped_key_still_loses_or_flips_a_value.md)
 - [A valid list failed in a union of objects](valid_list_fails_in_a_union_of_objects.md)
 - [A plain extraction failed below an optional key](plain_extraction_fails_below_an_optional_key.md)
-- [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
+- [A batch was refused beside other users' workers](batch_is_refused_beside_other_users_workers.md)
+- [A recovery took a floor down past a ban, and a stopped relay worked for strangers](recovery_takes_a_floor_down_past_a_ban.md)
 - [A few gateways' backlogs kept every host's queue long](backlogs-keep-hosts-queues-long.md)
 - [Nodes' pages hide a remedy, and whether the node serves](nodes-pages-hide-what-matters.md)
 - [The chat page mislays attachments and drafts, and says false things](the-chat-page-mislays-attachments-and-drafts.md)

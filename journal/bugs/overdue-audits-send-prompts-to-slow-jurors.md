@@ -1,6 +1,6 @@
 # Overdue audits send prompts to slow jurors
 
-Status: fixed
+Status: partly fixed
 
 The scenario `fixed/scenarios/50072.json`, and K76. Testers, who were models, found them with `hearthnet lab run`.
 
@@ -32,7 +32,7 @@ Seed 50072, which by then lost 7 of 190 queries in calm, now refuses none and ke
 
 **Wrong guess.** Some cases stayed open for over 100 s, so we suspected that a juror's order starved them. With the oldest hearing first between turns, 50072 lost 68 of 187 in calm, and 50073 failed too.
 
-**What was left.** The loop itself. At most 30% of a jury are spared, which is one of four, and none for a newcomer, a suspect or an uninvited host.
+**What is left.** The loop itself. At most 30% of a jury are spared, which is one of four, and none for a newcomer, a suspect or an uninvited host.
 The test's batch left only slow hosts in use with all of seeds 1 to 6, and now does so with seed 3, for 13 s. All of its queries complete.
 
 From `01170b0b` a host [dropped a declined prompt after 3 s](../long-private-prompts.md#declined-prompts). Among five hosts that audit everything, it would soon have judged that prompt, so the reading was no waste.
@@ -40,10 +40,9 @@ Of seeds 1 to 8, four then met the loop (1, 1, 2 and 14 s), where two did (13 an
 Keeping the prompt at hosts that were busy with audits left four of six. A prompt with tools is kept, since its host is in the circle: an overload of calls then served 78.2, not 73.9, on seed 4.
 Since `268f8ce4` every declined prompt is read to its end again, and seed 1 passes.
 
-**Second fix.** A batch now [waits while its audits do](../holding-back-at-the-source.md#a-batch-and-its-audits), so its cases don't become overdue. A host whose case does is still avoided.
+**A second fix was taken back.** A batch [waited while its audits did](../holding-back-at-the-source.md#a-batch-and-its-audits), and another program's chats were then refused.
 
-**Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`,
-`tests/audit/test_arrears.py::test_a_batch_whose_answers_are_all_audited_needs_about_one_hearing_for_each`,
+**Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`, which is expected to fail with seed 3,
 and `tests/audit/test_cases.py::test_only_routine_audits_spare_the_slowest_of_a_jury_and_the_others_are_equally_likely`.
 
 ## Seed 2200053

@@ -1,14 +1,17 @@
 """A recovery forfeits all that it loses, though rolled-back relays have enacted things of their own."""
 
 import re
+from unittest.mock import Mock
 
 import pytest
 
 from hearthnet.cli import recover
 from hearthnet.lab.ledgersim.cluster import Node
+from hearthnet.ledger.consensus.feed import LINK_BURST_BYTES, REQUEST_BYTES
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.state.transactions import Restrict
 from hearthnet.node.seen import Seen
+from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_lost_decrees import revoke, unrefereed
 from tests.ledger.test_one_ledger import drafted, show
@@ -155,3 +158,39 @@ def test_a_lost_revocation_counts_though_two_others_have_followed():
     enact(lose(rig, [revocation], rig.hosts[:1]), [revocation] * 2)
     given(rig.hosts[0].ledger is None and rig.relays[0].ledger.head.decrees == 3)
     assert counted_by_recover(rig.stop(rig.hosts[2:]).go(rig.hosts[:1]), rig.hosts[0]) == 1
+
+
+def test_a_recovery_takes_no_floor_down_past_a_ban_though_the_new_branch_has_as_many():
+    rig = Rig(7, followers=0).start().run(8)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    *others, marked = rig.relays
+    backups = [dict(node.machine.store.synced) for node in rig.relays]
+    rig.convict()
+    rig.run(120)
+    marked.crash()
+    for node, backup in zip(others, backups, strict=False):
+        restart(node, backup)
+    given(rig.world.run_until(lambda: all(leased(others)), 60))
+    rig.accuse(others[0])
+    given(rig.world.run_until(lambda: others[0].ledger.roster.verdict_count == 1, 15))
+    for node in others[1:]:
+        node.crash()
+    marked.lose_disk(backups[-1])
+    marked.start()
+    survivors = others[0], marked
+
+    def resumes(forfeits: int) -> bool:
+        show(rig, drafted(rig.run(25), others[1:], forfeits=forfeits))
+        return rig.world.run_until(lambda: all(leased(survivors)), 30)
+
+    assert not resumes(0) and resumes(1)
+
+
+def test_a_stopped_relay_counts_no_more_heads_than_a_links_allowance_pays_for(monkeypatch):
+    rig = Rig(4, followers=0).start().run(8)
+    ledger, counted, link = rig.relays[0].ledger, [], Mock()
+    ledger._rival = shown = ledger.chain.archive.block(ledger.height)
+    monkeypatch.setattr(ledger, "_outdoes_rival", counted.append)
+    for _ in range(many := 2 * LINK_BURST_BYTES // REQUEST_BYTES):
+        ledger._on_branch(link, shown)
+    assert 0 < len(counted) < many

@@ -5,6 +5,8 @@ and gives up a chain that doesn't contain it. So relays whose stores are lost or
 again from the past. Only the founders' recovery takes a floor down.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from hearthnet.ledger.consensus.chain import Chain
@@ -91,13 +93,15 @@ class Floor:
         bound = self._finalizing
         return (bound.notarization,) if bound and bound.height == height else ()
 
-    def give_way(self, recovery: Recovery | None) -> None:
+    def give_way(self, recovery: Recovery | None, loss_of: Callable[[Head], int]) -> None:
         """Come down, if the founders have given up the blocks above our chain's head and what they hold."""
         chain = self._chain
         if not recovery or self.reached or recovery.time <= self.head.date:
             return
+        # An earlier release's head names no verdicts, so only the mark counts those.
+        lost = max(loss_of(self.head), chain.lacks(self.block.verdicts, self.head.decrees))
         # Guard: test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it
-        if chain.lacks(self.block.verdicts, self.head.decrees) > recovery.forfeits:
+        if lost > recovery.forfeits:
             return
         # The relay forgets those blocks now, so it must not vouch for them to the old committee.
         self.loss = max(self.loss, Loss.VOTES)

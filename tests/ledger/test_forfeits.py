@@ -1,5 +1,6 @@
 """A recovery forfeits all that it loses, though rolled-back relays have enacted things of their own."""
 
+import asyncio
 import re
 from unittest.mock import Mock
 
@@ -194,3 +195,16 @@ def test_a_stopped_relay_counts_no_more_heads_than_a_links_allowance_pays_for(mo
     for _ in range(many := 2 * LINK_BURST_BYTES // REQUEST_BYTES):
         ledger._on_branch(link, shown)
     assert 0 < len(counted) < many
+
+
+@pytest.mark.real
+@pytest.mark.parametrize("served", [145, 140])
+def test_recover_waits_for_the_blocks_after_the_snapshot_while_they_come(served):
+    ledger = Mock(leaping=False, height=128)
+
+    async def wait(condition, seconds):
+        ledger.height = min(served, ledger.height + 4)
+        return condition()
+
+    asyncio.run(recover._fetch_history(Mock(ledger=ledger, wait=wait), 145))
+    assert ledger.height == served

@@ -346,7 +346,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         if early.linked:
             ledger = early.ledger if ledger.height == checkpoint else ledger
             # Only the hand-overs show an old recovery, whose forfeits must not be asked for again.
-            await _fetch_history(early)
+            await _fetch_history(early, ledger.height)
         if not (own.linked or early.linked):
             return None
         count = ledger.roster.verdict_count
@@ -355,14 +355,18 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         return _Halt(ledger.height, ledger.roster, page or (), recovered, ledger.head, handovers)
 
 
-async def _fetch_history(visitor: Visit) -> None:
-    """However long it is, as long as it keeps coming."""
+async def _fetch_history(visitor: Visit, height: int) -> None:
+    """Up to that height, however long it is, as long as it keeps coming."""
     ledger = visitor.ledger
     while ledger.leaping:
         print("Fetching the ledger's history, which can take minutes.", flush=True)
         known = ledger.handovers()
         if not await visitor.wait(lambda: not ledger.leaping, LEAP_SECONDS) and ledger.handovers() == known:
             raise SetupError("the ledger's history has stopped coming, and nothing was changed; try again")
+    # A leap ends at a snapshot. Without the later hand-overs, our own decrees would pass for lost ones.
+    while (reached := ledger.height) < height:
+        if not await visitor.wait(lambda: ledger.height > reached, ledger.roster.parameters.lease_seconds):
+            break  # Its relays may be of another branch, which must not prevent a recovery.
 
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:

@@ -104,10 +104,11 @@ def test_relays_with_old_stores_that_have_lost_their_checkpoints_start_no_second
 
 
 def test_a_floor_gives_way_only_to_a_recovery_that_is_later_than_its_block():
-    floor = without_store(disk.MARK, disk.CHECKPOINT)._floor
-    floor.give_way(SimpleNamespace(time=floor.head.date, forfeits=0))
+    replica = without_store(disk.MARK, disk.CHECKPOINT)
+    floor, loss_of = replica._floor, replica._witnesses.loss_of
+    floor.give_way(SimpleNamespace(time=floor.head.date, forfeits=0), loss_of)
     assert not floor.reached
-    floor.give_way(SimpleNamespace(time=floor.head.date + 1, forfeits=0))
+    floor.give_way(SimpleNamespace(time=floor.head.date + 1, forfeits=0), loss_of)
     assert floor.reached
 
 

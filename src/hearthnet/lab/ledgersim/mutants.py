@@ -124,8 +124,10 @@ def _empty_journal(original: Callable[..., None], journal: Journal, *args: objec
     journal.entries = []
 
 
-def _forfeit_all(original: Callable[..., None], floor: Floor, recovery: Recovery | None) -> None:
-    original(floor, recovery and replace(recovery, forfeits=2**32))
+def _forfeit_all(
+    original: Callable[..., None], floor: Floor, recovery: Recovery | None, *rest: object
+) -> None:
+    original(floor, recovery and replace(recovery, forfeits=2**32), *rest)
 
 
 def _if_waived(original: Callable[..., bool], asker: witnesses.Witnesses) -> bool:

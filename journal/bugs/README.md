@@ -196,6 +196,11 @@ for another bug.
 - [A starting node spoilt `upgrade`'s trial, and a self-test was silent](an-upgrades-trial-and-a-silent-self-test.md)
 - [Six who had expelled a seventh were told no remedy](a-smaller-club-was-told-no-remedy.md)
 - [A new network's first seconds were logged as a halt](a-new-network-was-logged-as-halted.md)
+- [A host served its old model though `--model` named a listed one](host_serves_its_old_model_though_told_a_listed_one.md)
+- [With a piped join file, a new node ran another network's release](piped_join_runs_another_networks_release.md)
+- [A new node started itself for ever if the named program was overwritten](new_node_starts_itself_for_ever.md)
+- [A ledger whose relays had lost their stores was said to have yet to begin](lost_ledger_is_said_not_to_have_begun.md)
+- [`resume` said that a host which was changing its model was not running](resume_says_a_restarting_host_is_not_running.md)
 - [Odd arguments ended in tracebacks](odd-arguments-ended-in-tracebacks.md)
 - [After an early `doctor`, the upgrade forgot who had read](early_doctor_makes_the_upgrade_forget_readers.md)
 - [Commands went round a proxy that the gateway had from its environment](commands_go_round_a_proxy_from_the_environment.md)

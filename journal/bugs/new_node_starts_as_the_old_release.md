@@ -9,7 +9,7 @@ that is installed and named already. That was so in two runs of two, and not in 
 
 **Cause.** `prepare` in `cli/setup.py` asks only the node's own folder for its release, and that folder is new. Other commands look at the folders beside it.
 
-**Fix.** Before a new folder dials anyone, the old program hands its command to the release that a node beside it runs, unless `--join` names another network. A link that it can't read counts as the same network.
+**Fix.** Before a new folder dials anyone, the old program hands its command to the release that a node beside it runs, unless `--join` names another network. A text that it can't parse counts as the same network.
 On joining, the folder takes that node's `programs` and `release`. So the old command starts it again later, and a node that is added while a vote waits is ready for the switch.
 
 **What is left.** The fix is in the old program, so it first helps after the upgrade from 0.8.0. The changelog tells those who come from 0.7.0 what to do.

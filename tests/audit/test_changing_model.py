@@ -7,7 +7,7 @@ from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.roster import offering
+from hearthnet.ledger.roster import offering, on_trial
 from hearthnet.ledger.state.transactions import AddModel, Decree, RetireModel, encode_transaction
 from hearthnet.models.profiles import MID
 from hearthnet.models.request import Message, Request
@@ -27,7 +27,10 @@ class Movers(Network):
         engines = {model.name: StandinEngine(machine, model, MID) for model in (STANDIN, STANDIN_SMALL)}
         model = self._chosen.get(key.id, STANDIN)
         application = replace(application, model=model.name)
-        return Host(machine, genesis, store, key, application, engines[model.name], lambda m: engines[m.name])
+        own = (
+            engines[model.name] if model == engines[model.name].model else StandinEngine(machine, model, MID)
+        )
+        return Host(machine, genesis, store, key, application, own, lambda m: engines[m.name])
 
     @property
     def roster(self):
@@ -102,3 +105,14 @@ def test_queries_that_a_retirement_overtakes_end_as_model_not_found(held):
     assert {(each.status, each.code, each.retry_after) for each in failures} == {
         (404, "model_not_found", None)
     }
+
+
+def test_a_host_takes_no_challenge_with_another_model_of_the_listed_name():
+    network = Movers(1, 7)
+    network.genesis = replace(network.genesis, models=(STANDIN, STANDIN_SMALL))
+    host = next(iter(network.start().hosts))
+    network._chosen[host] = replace(STANDIN, name=STANDIN_SMALL.name)
+    network.restart(host)
+    assert network.world.run_until(lambda: network.roster.nodes[host].model == STANDIN_SMALL.name, 600)
+    network.world.run(60)
+    assert on_trial(network.roster.nodes[host]) and not network.hosts[host].counters()["admission_challenges"]

@@ -10,6 +10,7 @@ import pytest
 
 from hearthnet.cli import host as host_command
 from hearthnet.cli.host import _find_model
+from hearthnet.host.service import HostService, placeholder
 from hearthnet.lab.devnet import wait_for
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -172,3 +173,43 @@ def test_members_come_back_that_missed_a_change_of_model_or_whose_command_names_
         person.run("resume", "--dir", resting.dir)
         wait_for(lambda: serves(resting) and serves(named), 90, "both to serve the new model")
         assert f"has no model {STANDIN.name}" in (folders[1].path / "log").read_text()
+
+
+def test_a_model_that_is_named_while_no_relay_answers_is_taken_if_it_turns_out_to_be_listed(tmp_path):
+    """The host whose name is not listed goes back to its saved model, though the network has two."""
+    quick = "--set", "block_seconds=0.5", "--set", "epoch_seconds=4"
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 8, *quick) as net, ExitStack() as running:
+        person, (told, mistaken, *others) = Person(tmp_path, net), net.hosts
+        for host in told, mistaken:
+            net.kill(host)
+        words = "network", "add-model", STANDIN_SMALL.name
+        assert any("carried" in person.run(*words, "--dir", node.dir) for node in (*net.relays, *others))
+        for relay in net.relays:
+            net.kill(relay)
+        for host, name in (told, STANDIN_SMALL.name), (mistaken, "unknown"):
+            running.callback(
+                running.enter_context(person.start("host", "--dir", host.dir, "--model", name)).kill
+            )
+        wait_for(lambda: told.status() and mistaken.status(), 90, "both to start")
+        for relay in net.relays:
+            net.restart(relay)
+
+        def settled():
+            """A listed host changes its model only once its last answers can't be judged."""
+            problems = [problem["text"] for problem in told.status()["problems"]]
+            return problems == [f"Still listed for {STANDIN.name}."] and mistaken.status()["ready"]
+
+        wait_for(settled, 120, "one to move, and the other to serve")
+        models = [Folder(Path(host.dir)).config.model for host in (told, mistaken)]
+        assert models == [STANDIN_SMALL.name, STANDIN.name]
+
+
+@pytest.mark.parametrize("resting", [False, True])
+def test_a_host_without_a_model_starts_again_once_its_name_is_listed_unless_it_rests(resting):
+    service, roster = object.__new__(HostService), SimpleNamespace(models={})
+    service.stopping, service._earlier, service._model = False, "", placeholder(STANDIN_SMALL.name)
+    service._host = SimpleNamespace(ledger=SimpleNamespace(roster=roster, leased=lambda: True))
+    service._config, service._rests = SimpleNamespace(weights=""), SimpleNamespace(off=resting)
+    assert not service.renew_settings()
+    roster.models[STANDIN_SMALL.name] = STANDIN_SMALL
+    assert service.renew_settings() != resting

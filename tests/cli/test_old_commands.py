@@ -8,10 +8,11 @@ import sys
 import pytest
 
 from hearthnet import RELEASE
-from hearthnet.cli import setup
+from hearthnet.cli import links, setup
 from hearthnet.cli.main import parser_for
 from hearthnet.node import programs
 from hearthnet.node.config import GatewayConfig, make_config
+from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import JoinFile
 from tests.ledger.book_rig import Rig
@@ -88,8 +89,73 @@ def test_the_release_that_the_network_runs_can_name_itself(home, switched):
 def test_a_new_node_beside_one_that_has_switched_runs_its_release(home):
     shutil.rmtree(home / "gateway")
     install(home / "host", 'echo "new: $*"')
+    (home / "mine.json").write_text('{"format": "of the later release"}')
     line = f"gateway --join {home / 'mine.json'}"
     assert typed(home, line).stdout == f"new: {line}\n"
+
+
+def test_a_new_node_starts_an_overwritten_program_once_however_many_nodes_name_it(home):
+    (home / "gateway").rename(home / "relay")
+    (home / "mine.json").write_text("{}")
+    script = (
+        f'echo >> {home}/starts; [ $(wc -l < {home}/starts) = 3 ] || exec {sys.executable} -m hearthnet "$@"'
+    )
+    for role in ("relay", "host"):
+        install(home / role, script)
+    assert "is not a join file" in typed(home, f"gateway --join {home / 'mine.json'}").stderr
+    assert (home / "starts").read_text() == "\n"
+
+
+@pytest.fixture
+def handed_over(home, monkeypatch):
+    """The folders whose program a new gateway gives way to. The host's is in the rig's network."""
+    Folder(home / "host").network_path.write_text(Rig().genesis.network().hex())
+    shutil.rmtree(home / "gateway")
+    install(home / "host", 'echo "new"')
+    monkeypatch.setenv("HEARTHNET_HOME", str(home))
+    folders = []
+    monkeypatch.setattr(programs, "hand_over", lambda folder, _: folders.append(folder.path))
+    return folders
+
+
+def join(source):
+    words = ["gateway", "--join", source]
+    return setup.prepare(parser_for(words).parse_args(words), GatewayConfig)[0]
+
+
+@pytest.mark.parametrize("same", [True, False], ids=["its network", "another"])
+def test_a_new_node_that_joins_by_a_pipe_takes_only_its_own_networks_programs(home, handed_over, same):
+    if not same:
+        Folder(home / "host").network_path.write_text("00" * 32)
+    reading, writing = os.pipe()
+    with open(reading):
+        with open(writing, "w") as pipe:
+            pipe.write(JoinFile.of(Rig().genesis).link())
+        folder = join(f"/dev/fd/{reading}")
+    assert (handed_over, LATER in programs.named(folder)) == ([], same)
+
+
+def test_a_source_that_cannot_be_read_leads_to_no_other_release(home, handed_over):
+    with pytest.raises(SetupError):
+        join(str(home / "missing.json"))
+    assert not handed_over
+
+
+@pytest.mark.parametrize("joined", [False, True])
+def test_a_failed_join_leaves_a_networks_release_only_in_a_folder_of_it(
+    home, handed_over, monkeypatch, joined
+):
+    def fail(offer, folder):
+        if joined:
+            links.take_offer(offer, folder)
+        raise SetupError("it failed")
+
+    monkeypatch.setattr(setup, "take_offer", fail)
+    monkeypatch.setattr(programs, "RELEASE", LATER)
+    with pytest.raises(SetupError, match="it failed"):
+        join(JoinFile.of(Rig().genesis).link())
+    folder = Folder(home / "gateway")
+    assert (programs.switched_to(folder) == LATER, LATER in programs.named(folder)) == (joined, joined)
 
 
 @pytest.mark.parametrize("same", [True, False], ids=["its network", "another"])

@@ -7,7 +7,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from aiohttp import web
 
-from hearthnet.cli import pause
+from hearthnet.cli import pause, resume
+from hearthnet.cli.status import Status
+from hearthnet.node.errors import SetupError
 from hearthnet.node.routes import add_routes
 from tests.gateway.rig import lost_to, tool_request
 from tests.gateway.test_true_causes import pause_a_reader
@@ -29,3 +31,29 @@ def test_the_second_of_six_hosts_to_pause_is_told_that_tool_calls_have_stopped(m
         pause.run(Mock())
         assert ("tool calls for standin" in capsys.readouterr().out) == stops
         assert lost_to("no_jury", network, network.ask(tool_request(seed=stops + 1))) == stops
+
+
+@pytest.mark.parametrize("end", ["serves", "stops", "hangs"])
+def test_resume_outwaits_a_host_that_starts_itself_again(monkeypatch, capsys, end):
+    """It closes its page at 1 s, and lets go of its folder from 2 s to 6 s."""
+    clock, folder = Mock(now=0.0), Mock()
+    clock.monotonic = lambda: clock.now
+    clock.sleep = lambda seconds: setattr(clock, "now", clock.now + seconds)
+    folder.lock.holder = lambda: clock.now < 2 or (clock.now > 6 and end != "stops")
+
+    def read_status(folder, details):
+        if clock.now < 1 or (clock.now > 30 and end == "serves"):
+            return Status("", "Serving." if clock.now > 1 else "Loading.", [], ready=clock.now > 1)
+        raise SetupError("it does not answer")
+
+    monkeypatch.setattr(pause, "time", clock)
+    monkeypatch.setattr(pause, "read_status", read_status)
+    monkeypatch.setattr(pause, "host_folder", lambda _: folder)
+    monkeypatch.setattr(resume, "command", Mock())
+    if end == "hangs":
+        with pytest.raises(SetupError, match="does not answer"):
+            resume.run(Mock())
+    else:
+        assert resume.run(Mock()) == 0
+    said = capsys.readouterr().out
+    assert ("Serving." in said, "not running" in said) == (end == "serves", end == "stops")

@@ -12,6 +12,7 @@ from hearthnet.host import service as host_service
 from hearthnet.lab.launch.nodes import GENESIS, write_folder
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.world import World
+from hearthnet.ledger.follow import checkpoints, marks
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Listed, Rekeyed, Restricted, Roster
@@ -93,6 +94,18 @@ def test_a_ledger_that_has_yet_to_begin_is_not_said_to_need_a_recovery(folders, 
     for ledger.height, halted in (0, False), (1, True):
         told = " ".join(assess(folders[role], ledger, LINKED)[0].lines())
         assert ("has halted" in told, "hearthnet recover" in told) == (halted, halted)
+
+
+@pytest.mark.parametrize("kept", ["floor", "checkpoint"])
+def test_a_relay_that_has_lost_its_blocks_does_not_take_the_ledger_for_new(folders, ledger, kept):
+    relay, ledger.height, ledger.leased = folders["relay"], 0, lambda: False
+    head = replace(checkpoints.read(relay.genesis, b"")[0], height=27)
+    if kept == "floor":
+        relay.mark_path.write_bytes(marks.pack(marks.Mark(block=marks.Reached(head, bytes(32), 0))))
+    else:
+        relay.checkpoint_path.write_bytes(checkpoints.pack(head, ledger.roster))
+    problem = assess(relay, ledger, LINKED)[0]
+    assert "has halted" in problem.text and "hearthnet recover" in problem.remedy and not problem.since
 
 
 def test_an_unlisted_founder_is_told_that_it_is_expelled_and_never_that_it_is_uninvited(folders, ledger):

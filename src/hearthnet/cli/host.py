@@ -28,7 +28,11 @@ def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, HostConfig)
     model = check_start(folder, config, args, may_wait=True)
     setup.redeem_invitation(folder, args)
-    return setup.serve(folder, partial(HostService, folder, config, model))
+    return setup.serve(folder, partial(HostService, folder, config, model, earlier=_saved_model(folder)))
+
+
+def _saved_model(folder: Folder) -> str:
+    return getattr(Folder(folder.path).config, "model", "")
 
 
 def check_start(
@@ -37,7 +41,7 @@ def check_start(
     """If it `may_wait`, it outlasts the retirement of its model, and the halt of a network that has none."""
     options.route_downloads(folder)
     untried = folder.invitation and not exists(folder.store_path)  # A card may have saved any name.
-    saved = getattr(Folder(folder.path).config, "model", "") if may_wait and not untried else ""
+    saved = _saved_model(folder) if may_wait and not untried else ""
     model = visit(folder, partial(_find_model, config.model, may_wait=may_wait, saved=saved))
     if config.model not in ("", model.name):
         log.warning("The network has no model %s, so this host keeps to %s.", config.model, model.name)
@@ -66,7 +70,9 @@ async def _find_model(name: str, visitor: Visit, may_wait: bool = False, saved: 
             if may_wait and not roster.models and exists(visitor.folder.store_path):
                 log.warning("%s\nThe network has no model, so this host only waits, as a witness.", error)
                 roster = await _bear_witness(visitor.folder)
-            elif name not in roster.models and not saved:
+            elif name not in roster.models:
+                if saved:  # An old roster lacks the newer models too, so the host's first lease decides.
+                    return placeholder(name)
                 known = ", ".join(roster.models) or "none"
                 raise SetupError(
                     f"{error}\nThis host knows no model {name}. For --model it knows: {known}"

@@ -90,11 +90,15 @@ def relays_in(source: str, folder: Folder) -> dict[bytes, str]:
 
 
 def network_of(source: str, folder: Folder) -> bytes | None:
-    """The one that `--join` names, without dialling a relay. None if this release can't read that."""
-    if os.path.exists(source) and not os.path.isfile(source):  # A pipe can be read only once.
-        return None
+    """The one that `--join` names, without dialling a relay. None if this release can't parse its text.
+
+    Raises SetupError if there is no text to look at.
+    """
+    if os.path.exists(source) and not os.path.isfile(source):
+        raise SetupError(f"{source} can be read only once")
+    text = read_source(source, folder.download_proxy)
     with contextlib.suppress(SetupError):
-        if (text := read_source(source, folder.download_proxy)).startswith(_PREFIX):
+        if text.startswith(_PREFIX):
             return unpack_link(text.removeprefix(_PREFIX), _Link).network
         return parse_join_file(text, source).genesis.network()
     return None

@@ -15,6 +15,8 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 
 _SECONDS = 15.0
+# A host that starts itself again, as for another model, lets go of its folder and closes its page.
+_UNLOCKED_SECONDS, _SILENT_SECONDS = 15.0, 60.0
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -51,15 +53,29 @@ def host_folder(args: argparse.Namespace) -> Folder:
 def switch(folder: Folder, paused: bool) -> Iterator[Status]:
     """Pause or resume a host, and give its status for as long as it runs. What it says is printed."""
     folder.set_paused(paused)
+    if not folder.lock.holder():
+        return
+    _ask(folder, "/pause" if paused else "/resume", body={})
     told = ""
-    while folder.lock.holder():
-        if not told:
-            _ask(folder, "/pause" if paused else "/resume", body={})
-        status = read_status(folder, details=False)
+    while status := _next_status(folder):
         if status.progress != told:
             print(printable(told := status.progress), flush=True)
         yield status
         time.sleep(0.2)
+
+
+def _next_status(folder: Folder) -> Status | None:
+    """It outwaits a restart. None if the host has stopped."""
+    began = locked = time.monotonic()
+    while time.monotonic() < locked + _UNLOCKED_SECONDS:
+        if folder.lock.holder():
+            try:
+                return read_status(folder, details=False)
+            except SetupError:
+                if (locked := time.monotonic()) > began + _SILENT_SECONDS:
+                    raise
+        time.sleep(0.2)
+    return None
 
 
 def _ask(folder: Folder, path: str, body: Any = None) -> dict[str, Any]:

@@ -79,8 +79,11 @@ class HostService(ListedService):
         store: Store,
         build: Callable[..., Host] = Host,
         mapped: bool = False,
+        earlier: str = "",
     ) -> None:
+        """It goes back to the `earlier` model if no lease has yet shown this one listed."""
         self._config = config
+        self._earlier = earlier
         self._model = model
         self._seconds_served = 0.0
         self._hears = True
@@ -150,6 +153,10 @@ class HostService(ListedService):
         ledger = self._host.ledger
         if self.stopping or not ledger.leased():
             return False
+        if self._model.name in ledger.roster.models:
+            self._earlier = ""
+        elif self._earlier in ledger.roster.models:
+            return self._change_to(self._earlier)
         if self._model_replaced() and self._model == placeholder(self._model.name):
             return not self._rests.off  # Its model is listed after all.
         if self._config.weights or len(ledger.roster.models) != 1:
@@ -157,11 +164,14 @@ class HostService(ListedService):
         (model,) = ledger.roster.models.values()
         if model.name == self._model.name or not self._engines.get(model):
             return False
+        return self._change_to(model.name)
+
+    def _change_to(self, name: str) -> bool:
         try:
-            self.folder.save_settings({"model": model.name})
+            self.folder.save_settings({"model": name})
         except SetupError:
             return False  # It goes on judging, and its status says what to run.
-        log.info("%s is retired, so this host starts again, to serve %s.", self._model.name, model.name)
+        log.warning("The network has no model %s, so this host restarts to serve %s.", self._model.name, name)
         return True
 
     def _may_serve(self) -> bool:

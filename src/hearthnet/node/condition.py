@@ -13,11 +13,13 @@ import math
 import shlex
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from enum import StrEnum, auto
 from typing import NamedTuple
 
 import msgspec
 
+from hearthnet.ledger.follow import checkpoints, marks
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Node, Standing, Verdict
@@ -28,7 +30,9 @@ from hearthnet.ledger.state.epochs import OPEN_SECONDS
 from hearthnet.ledger.state.invitations import invitation_for
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.link import HUNG_UP, OTHER_VERSION
+from hearthnet.net.runtime import PeerError
 from hearthnet.node.config import HostConfig
+from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.needs import lack_of_relays
 from hearthnet.node.secrets_file import usable_secrets
@@ -235,9 +239,12 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
     if isinstance(ledger, Follower) and ledger.withheld and not ledger.forked_at():
         text = "No new block comes, so queries are refused. A relay says that the ledger has two branches."
         return Problem(Cause.FORKED, text, *_look(folder, _END_FORK))
-    if not ledger.height:
-        text = "The ledger has yet to begin: relays answer, but have sent no block, so queries are refused."
-        advice = "It begins once three quarters of the founding relays and over two fifths of the hosts run."
+    if not (ledger.height or _has_seen_blocks(folder)):
+        text = "Relays answer, but have sent no block, so queries are refused."
+        advice = (
+            "A new ledger begins once three quarters of the founding relays and over two fifths of the hosts "
+            "run. If this one has run before, its relays' own status says what they lack."
+        )
         return Problem(Cause.HALTED, text, *_look(folder, advice))
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
@@ -251,12 +258,20 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact, member: bool) ->
             "They have restarted, and wait for more member hosts to confirm that no verdict is lost. Start "
             "the hosts. If those are gone for good, founders can restart it: hearthnet recover."
         )
-        if ledger.witness.key and ledger.witness.is_blank:
+        if ledger.witness.key and ledger.witness.is_blank and ledger.height:
             advice += (
                 " This host is new or was restored without its store, so it counts as gone, unless the "
                 f"recovery names it with --empty-hosts {folder.key.id.hex()}"
             )
-    return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000)
+    return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
+
+
+def _has_seen_blocks(folder: Folder) -> bool:
+    """By the files that outlast a store."""
+    with suppress(SetupError, PeerError):
+        block = marks.read(folder.mark).block
+        return (block.head if block else checkpoints.read(folder.genesis, folder.checkpoint)[0]).height > 0
+    return False
 
 
 def _place(

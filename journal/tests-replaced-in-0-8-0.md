@@ -9,7 +9,7 @@ Each seemed to ask less than before. The reader, a model, wrote none of the four
 | `test_an_optional_call_must_fit…`, in `fdf2f02a` | A call of an unknown tool was forbidden by the mask, and is now allowed | It did ask less, since it never looked at the gateway. It now demands that five kinds of call which the mask leaves free all fail there |
 | `test_no_comma_follows_the_last_key…`, in `3e1f9d95` | The comma is allowed, and only a key's quote was forbidden | As strict: the old one guarded against a dead end, and the new one shows the way out. [A key may now be named](after-a-comma.md), so it demands that no value can follow, and that the text is mended to just what it was |
 
-## Marks for a PDF's looks, and the chat page
+## Marks for a PDF's looks, the chat page and masks
 
 Second readers, who were models, judged these.
 
@@ -18,3 +18,4 @@ Second readers, who were models, judged these.
 | `test_printed_pages_are_read_as_they_were_written`, its `choices` | An underlined entry after a label had to be unmarked, and now must be marked, since a real choice has the same shape | **No.** It is still exact, but that requirement is reversed |
 | ... its other nine kinds | `prose` has a bold title | Yes |
 | Four tests of the chat page | A stopped answer's question now stays in the conversation | Yes |
+| `test_masks`, on an item of another type and on a time with words | They demanded that the answer end at once, and now only that it is refused, since another option of a union may allow it | On the refusal, yes. On the end, **no** |

@@ -120,6 +120,7 @@ for another bug.
 - [A dropped key still lost or flipped a value](dropped_key_still_loses_or_flips_a_value.md)
 - [A valid list failed in a union of objects](valid_list_fails_in_a_union_of_objects.md)
 - [A plain extraction failed below an optional key](plain_extraction_fails_below_an_optional_key.md)
+- [A dropped key made up or lost a list's items](dropped_key_makes_up_or_loses_items.md)
 - [A batch was refused beside other users' workers](batch_is_refused_beside_other_users_workers.md)
 - [A recovery took a floor down past a ban, and a stopped relay worked for strangers](recovery_takes_a_floor_down_past_a_ban.md)
 - [A few gateways' backlogs kept every host's queue long](backlogs-keep-hosts-queues-long.md)

@@ -198,6 +198,19 @@ def test_a_keyword_that_is_copied_from_the_schema_is_dropped_wherever_it_stands(
     assert not smol.allows(*as_answer(schema, '{"file": "a", "additionalProperties":,}')), "it lacks a key"
 
 
+@pytest.mark.parametrize("key", ["owner", "additionalProperties"])
+def test_a_line_may_end_after_a_dropped_key(smol, key):  # noqa: F811
+    """Or the model must choose between the brace's other spellings, and so whether a list goes on."""
+    request, written = as_answer(SHORT, f'{{"file": "a", "{key}":,\n  }}')
+    assert smol.allows(request, written) and json.loads(mended(written)) == {"file": "a"}
+
+
+def test_the_schemas_keyword_is_not_dropped_if_it_may_mean_a_listed_key(smol):  # noqa: F811
+    schema = closed_object("file", file=TEXT, additional_properties={"type": "boolean"})
+    assert not smol.allows(*as_answer(schema, '{"file": "a", "additionalProperties":,}'))
+    assert smol.completes(*as_call(schema, '{"file": "a", "additional_properties": true}'))
+
+
 def test_a_further_key_is_dropped_once_each_optional_one_has_its_value(smol):  # noqa: F811
     text = '{"file": "a", "dry_run": true, "owner":'
     assert smol.completes(*as_call(LONG, text + ",}")) and not can_only_end(

@@ -8,6 +8,7 @@ shows whether that is part of the value, so the same goes up to the next colon. 
 """
 
 import json
+import re
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -56,11 +57,11 @@ _COMMON = (
     "NAMED: STRING & ~ECHO",
     f'doubt[capture="{ASTRAY}"]: comma NAMED GAP? ":" "?"',
     # Where no listed key is left to stand for, it gets a comma and the end, and the gateway drops it.
-    'stray: comma NAMED GAP? ":" "," "}"',
+    'stray: comma NAMED GAP? ":" "," GAP? "}"',
     # Small models copy this key from the schema in their prompt. It stands for no other, and is dropped.
     r'ECHO: "\"additionalProperties\""',
     'loose_comma: comma (ECHO GAP? ":" "," GAP?)?',
-    'loose_close: close | comma ECHO GAP? ":" "," "}"',
+    'loose_close: close | comma ECHO GAP? ":" "," GAP? "}"',
     # A layout has no place for a time's words, such as PM. They are written, for the gateway to refuse.
     r'WORDED: /[0-9]+(:[0-9]+){0,2}(\.[0-9]+)?( [A-Za-z]|[A-Ya-y])([^"\\]|\\(.|\n))*"/',
     r'WORDED_TIME: "\"" WORDED',
@@ -173,11 +174,13 @@ class JsonRules:
             yield f'{name}: "{{" GAP? ({f"{run} close | " if free else ""}"}}")'
             return
         goes_on = any(each.kinds.intersection(_LONGER) for each in members.listed.values())
-        loose = "loose_" * (goes_on and not members.others)
+        is_closed = goes_on and not members.others
+        means_one = any(re.fullmatch(r"(?i)additional[\W_]?properties", key) for key in members.listed)
+        loose = "loose_" * (is_closed and not means_one)
         end, room = f"{loose}close {_once_written(members.required)}", f"%if bit_count_lt(_, {len(marked)})"
-        if loose and whole and not free:
+        if is_closed and whole and not free:
             end += f" | doubt {room} | stray {_once_written(len(marked))}"
-        elif loose:
+        elif is_closed:
             end += " | doubt"
         yield f'{name}: "{{" GAP? ' + (
             f"{name}next::0x0" if members.required else f'({name}next::0x0 | "}}")'

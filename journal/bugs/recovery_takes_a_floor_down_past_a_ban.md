@@ -7,7 +7,7 @@ A tester, a model, found these on real processes, in the [fix to a recovery's co
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
 | `recovery_takes_a_floor_down_past_a_ban` | The seats went back to backups, and banned another host. A relay that still had the mark of the first ban then joined a recovery that forfeited nothing. 0.7.0 has it too | `Floor.give_way` still subtracted plain counts | It asks the same rule as the witnesses |
-| `recover_asks_for_a_forfeit_if_history_comes_late` | With no rollback, `recover draft` asked for `--forfeit 1` over a slow link | It had the hand-overs only up to the last snapshot, so a later decree of its own looked foreign | It also waits for the blocks after that |
+| `recover_asks_for_a_forfeit_if_history_comes_late` | With no rollback, `recover draft` asked for `--forfeit 1` over a slow link | It had the hand-overs only up to the last snapshot, so a later decree of its own looked foreign | It also waits for the blocks after that. The next tester showed that at a restarted relay it must wait for its checkpoint's height too, which only that tester's script checks |
 | `stopped_relay_counts_losses_before_it_charges` | One link's made-up heads took all of a stopped relay's core | It read its store for each, before it charged the link's allowance | It charges first |
 
 **What is left.** A relay that holds a recovery up for its floor says only that it has seen a later block, and doesn't name `--forfeit`.

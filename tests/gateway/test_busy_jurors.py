@@ -32,3 +32,15 @@ def test_slow_jurors_do_not_keep_a_batch_from_fast_hosts(seed):
         hosts = list(gateway.ledger.roster.hosts())
         in_use = {host.speed for host in hosts if gateway.auditor.usable(host)}
         assert not gateway.counters()["queued_queries"] or in_use != {min(host.speed for host in hosts)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Late hearings bring further ones")
+def test_a_batch_whose_answers_are_all_audited_needs_about_one_hearing_for_each():
+    network = town(hosts=5, relays=6, profile="peak", audit_rate=1.0, entry_rate=2000.0)
+    batch = [network.ask(each, Options(deadline=600)) for each in islice(documents(8000, 100), 100)]
+    auditor = network.gateway.auditor
+    assert network.world.run_until(
+        lambda: all(each.endings for each in batch) and not auditor.open_cases, 120
+    )
+    assert all(map(done, batch)) and auditor.counters["audit_passed"] == len(batch)
+    assert auditor.counters["audit_hearings"] < 2 * len(batch)

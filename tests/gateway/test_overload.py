@@ -141,7 +141,8 @@ def test_light_users_are_served_as_usual_beside_one_who_would_fill_the_network(s
     assert beside < 2 * calm
 
 
-def test_a_batch_keeps_its_share_beside_other_users_workers():
+@pytest.mark.parametrize("gap", [0, 0.5])
+def test_a_batch_keeps_its_share_beside_other_users_workers(gap):
     network, requests = town(hosts=5, relays=6, gateways=6), documents(16_000, 10)
     batcher, *others = network.gateways.values()
 
@@ -157,6 +158,9 @@ def test_a_batch_keeps_its_share_beside_other_users_workers():
     for gateway in others * 3:
         work(gateway)
     network.world.run(15)
-    jobs = islice(documents(8000, 10), 30)
-    network.finish(*(batch := [network.ask(job, Options(deadline=120), batcher) for job in jobs]))
+    batch = []
+    for job in islice(documents(8000, 100), 36):
+        batch.append(network.ask(job, Options(deadline=120), batcher))
+        network.world.run(gap)
+    network.finish(*batch)
     assert all(map(done, batch))

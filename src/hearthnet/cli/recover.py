@@ -346,7 +346,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         if early.linked:
             ledger = early.ledger if ledger.height == checkpoint else ledger
             # Only the hand-overs show an old recovery, whose forfeits must not be asked for again.
-            await _fetch_history(early, ledger.height)
+            await _fetch_history(early, own.ledger.height)
         if not (own.linked or early.linked):
             return None
         count = ledger.roster.verdict_count

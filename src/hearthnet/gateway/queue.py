@@ -223,9 +223,9 @@ class Queue:
 
     def is_backlog(self, query: Waiter) -> bool:
         """Whether it has waited long, as part of an overload."""
-        since = query.waiting_since
-        waited = self._clock() > since + SLOW_SECONDS and not query.under_way
-        return waited and self._flows[query.flow].trend.is_overflow(since - query.intake_seconds, since)
+        since, now, trend = query.waiting_since, self._clock(), self._flows[query.flow].trend
+        waited = now > since + SLOW_SECONDS and not query.under_way
+        return waited and trend.is_overflow(since - query.intake_seconds, since, now)
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:

@@ -121,9 +121,13 @@ class Trend:
         """A burst is one however slowly the gateway lets it join the queue."""
         return self._slow_at < arrived and joined < self._stale_until
 
-    def is_overflow(self, arrived: float, joined: float) -> bool:
-        """Whether it joined a slow queue that grew, as no query of a burst or a pool of workers does."""
-        return self._slow_at < arrived and joined <= self._grew_at
+    def is_overflow(self, arrived: float, joined: float, now: float) -> bool:
+        """Whether it joined a slow queue that grew, and new queries still come.
+
+        No query of a burst or a pool of workers does, and a job that has sent all it had is no overload.
+        """
+        goes_on = now < self._last_two[1] + GROWTH_SECONDS
+        return goes_on and self._slow_at < arrived and joined <= self._grew_at
 
     def drained(self, open_queries: int) -> float:
         """So many new queries may wait and still pass. One that doesn't pass waits for the whole backlog."""

@@ -30,6 +30,22 @@ was complete and right.
 Questions on long documents were not timed on this code. [The journal](timing-0-7-0.md) has each run's costs,
 and [what caches could still gain](what-caches-can-reach.md).
 
+### Tool calls in 0.7.0
+
+A tool call is held until jurors have checked it. **That wait missed its target, and was no
+shorter than 0.6.0's.** This is the case `tools` of `experiments/main_job.py`: an aged network with `peak-ram`, where a fifth of conversations call
+tools. Each version ran only once, on 16 cores and seed 9641. Every answer was complete and right.
+
+| Seconds, at the median and p99 | 0.6.0 | 0.7.0, at `d3c3f7fe` | Target for p99 |
+|---|---|---|---|
+| From a call's last token to its release | 0.40, 8.12 | 0.41, **8.96** | 4 |
+| A call's whole added wait | 1.19, 9.81 | 1.22, 10.54 | |
+| Other queries' added wait | 0.26, 1.11 | 0.27, 1.40 | |
+
+[Three runs on six cores](timing-0-7-0.md#the-first-version-tool-calls-and-the-heavy-gateway) had a p99 of 4.8
+to 13.6 s until release, against 0.6.0's 6.4 to 15.2, and each version refused a few queries once. But their load ran
+late, so they partly measured a lack of CPU.
+
 ## Since 0.5.0
 
 **[The fixes](../CHANGELOG.md#060) leave the median wait unchanged, and make p99 about 0.06 s worse. A heavy

@@ -5,9 +5,9 @@ This page sets 0.8.0's commits beside 0.7.0 (`e990cdb1`), among 80 hosts. It has
 **Method.** `experiments/main_job.py` played four networks side by side, on eight cores each of a 32-core AMD EPYC virtual machine, with emulated model time. The versions took turns, 0.7.0 first.
 Both played the same traffic: 0.7.0 was given the newer `main_job.py`, and `traffic.py` and `workload.py` of `lab/bench/`. On a trial seed, both then made the same turns, byte for byte.
 That traffic has changed, so these figures don't compare with [0.7.0's own](timing-0-7-0.md).
-One difference of the test bed remains. In `04fc86be` and later, idle gateways that share a process take turns at the ledger's messages. That could flatter 0.8.0, but the gateway's phase was never among the three longest of a slowest hundredth there.
+One difference of the test bed remains. In `04fc86be` and later, idle gateways that share a process take turns at the ledger's messages. That could flatter 0.8.0, but the gateway's phase was among the three longest of a slowest hundredth in only two runs, both 0.7.0's: agents on 8851, and tool calls on 8853.
 
-Times are added seconds to the first token, and a cell has one figure for each seed. A run has about 2,650 queries of the peak, or 1,000 to 1,300 of agents or documents, so a p99 rests on about 27 queries, or on 11 to 13.
+Times are added seconds to the first token, and a cell has one figure for each seed. A run has about 2,650 queries of the peak, or 1,000 to 1,400 of agents or documents, so a p99 rests on about 27 queries, or on 10 to 14.
 Bold runs have a worse p99 than 0.7.0's on the same seed.
 
 ## Commit `152938f2`
@@ -109,17 +109,64 @@ None of these networks has colluders. Agents' runs had 935 to 995 queries, so th
 | Agents, of 30 | `host_queue` 24, `reread_own` 3 | `host_queue` 21, `reread_own` 4 |
 | Documents, of 43 | `reread_shared` 22, `host_queue` 18 | `reread_shared` 23, `host_queue` 17 |
 
-## All three together
+## Commit `224785b2`
+
+    python experiments/main_job.py --cases peak ram tools fans --seed 8851
+
+**On the two quiet seeds, the aged network's p99 is 25% better and level, and `peak-ram`'s is 11% better and 7% worse. Agents gain 57 and 17%. A tool call's wait for its jurors shows no clear gain, and misses its target of 4 s on every seed.**
+The aged network has 0.80 s on one seed, which is its target to the two places that we kept, and misses it on the others. `peak-ram` misses on all. Agents meet theirs on 8851, and narrowly on the disturbed 8853.
+
+Seeds are 8851 to 8853, and all networks are aged. All but the first have `peak-ram`, and none has colluders. This commit has changes to the gateway's queue that the earlier ones lack. `c39d897f` then took one back, and `3fb159ee` and `b8635049` changed the gateway again. Those were not timed.
+
+**Both runs of 8853 were disturbed: other tenants took 5.9% of the machine in 0.7.0's, and 7.5% in 0.8.0's.** 0.7.0's load ran later, and paths made most of its tail in the first two networks, so that seed probably flatters 0.8.0. They took 0.2% in 0.8.0's 8852, and otherwise under 0.1%.
+
+| Network | Version | Median | p99 | Load's lag, p99 | Cache hits, % | Hosts that read | Prefill, s a query | Audits, likewise | CPU, ms a query |
+|---|---|---|---|---|---|---|---|---|---|
+| Aged | 0.7.0 | 0.23, 0.21, 0.27 | 1.06, 0.84, 1.48 | 0.04, 0.01, 0.24 | 86, 88, 87 | 1.02, 1.01, 1.02 | 0.162, 0.138, 0.155 | 0.032, 0.031, 0.033 | 70, 63, 86 |
+| | `224785b2` | 0.23, 0.22, 0.28 | 0.80, 0.84, 0.91 | 0.01, 0.02, 0.11 | 86, 88, 87 | 1.01, 1.01, 1.01 | 0.153, 0.140, 0.146 | 0.028, 0.038, 0.027 | 66, 77, 90 |
+| `peak-ram` | 0.7.0 | 0.21, 0.20, 0.24 | 0.76, 0.68, 1.21 | 0.04, 0.01, 0.22 | 91, 92, 92 | 1.01, 1.01, 1.01 | 0.103, 0.099, 0.103 | 0.025, 0.033, 0.028 | 70, 64, 86 |
+| | `224785b2` | 0.20, 0.21, 0.25 | 0.68, **0.73**, 0.82 | 0.01, 0.02, 0.13 | 92, 92, 92 | 1.01, 1.00, 1.01 | 0.114, 0.101, 0.109 | 0.032, 0.037, 0.026 | 68, 76, 91 |
+| Tool calls (`tools`), all queries | 0.7.0 | 0.44, 0.28, 0.39 | 6.80, 3.66, 4.39 | 0.05, 0.03, 0.32 | 79, 88, 85 | 1.16, 1.03, 1.03 | 0.233, 0.143, 0.154 | 0.555, 0.323, 0.325 | 108, 101, 118 |
+| | `224785b2` | 0.41, 0.31, 0.33 | 6.69, 3.44, 3.77 | 0.04, 0.06, 0.09 | 79, 88, 86 | 1.12, 1.03, 1.03 | 0.229, 0.151, 0.157 | 0.515, 0.297, 0.328 | 107, 123, 116 |
+| Agents (`fans`) | 0.7.0 | 0.20, 0.19, 0.24 | 3.25, 2.28, 2.35 | 0.01, 0.02, 0.07 | 92, 91, 90 | 1.04, 1.04, 1.05 | 0.384, 0.367, 0.423 | 0.140, 0.103, 0.124 | 81, 74, 111 |
+| | `224785b2` | 0.20, 0.20, 0.22 | 1.40, 1.89, 1.63 | 0.01, 0.02, 0.05 | 92, 91, 90 | 1.01, 1.03, 1.02 | 0.347, 0.367, 0.353 | 0.094, 0.118, 0.135 | 79, 82, 110 |
+
+In `tools`, a fifth of conversations call tools, so a p99 of calls rests on about five.
+
+| Seconds | Version | Median | p99 |
+|---|---|---|---|
+| From a call's last token to its release | 0.7.0 | 0.65, 0.37, 0.48 | 9.45, 6.12, 9.85 |
+| | `224785b2` | 0.70, 0.38, 0.42 | **10.39**, 4.74, 9.48 |
+| A call's whole added wait | 0.7.0 | 1.59, 1.17, 1.35 | 12.33, 7.38, 11.02 |
+| | `224785b2` | 1.65, 1.20, 1.28 | 10.48, 5.85, 10.74 |
+| Other queries' added wait | 0.7.0 | 0.33, 0.24, 0.32 | 2.32, 0.95, 1.79 |
+| | `224785b2` | 0.34, 0.27, 0.29 | 1.78, **1.00**, 1.00 |
+
+Again each run reported only its three commonest causes, so a figure may be low.
+
+| The slowest hundredth | Commonest causes in 0.7.0 | In `224785b2` |
+|---|---|---|
+| Aged, of 83 | `reread_own` 31, `paths` 17 | `reread_own` 54, `reread_shared` and `host_queue` 6 each |
+| `peak-ram`, of 83 | `paths` 35, `reread_shared` 15 | `reread_shared` 36, `paths` 14 |
+| `tools`, of 67 | `reread_shared` 14, `reread_own` 10 | `reread_shared` 20, `detour:busy` 16 |
+| Agents, of 41 | `host_queue` 22, `reread_own` 12 | `host_queue` 30, `reread_own` 11 |
+
+A typical query spends 0.18 to 0.22 s on its paths, in both versions.
+
+## All four together
 
 The ratio is 0.8.0's p99 over 0.7.0's on the same seed.
 
 | Network | Seeds | Better on | Median ratio | Its range | Meets its target on |
 |---|---|---|---|---|---|
-| Aged | 6 | 6 | 0.85 | 0.81 to 0.92 | 2 |
-| `peak-ram` | 3 | 3 | 0.90 | 0.88 to 0.94 | 0 |
+| Aged | 9 | 8 | 0.83 | 0.61 to 1.00 | 2, and one is at it |
+| `peak-ram` | 6 | 5 | 0.90 | 0.68 to 1.07 | 0 |
 | Stallers | 6 | 0 | 1.43 | 1.02 to 1.74 | 0 |
 | New | 6 | 6 | 0.91 | 0.84 to 0.99 | 0 |
-| Agents | 9 | 7 | 0.84 | 0.43 to 1.12 | 2 |
+| Agents | 12 | 10 | 0.83 | 0.43 to 1.12 | 4 |
 | Documents | 6 | 4 | 0.91 | 0.79 to 1.08 | 0 |
+| A tool call's wait until release | 3 | 2 | 0.96 | 0.77 to 1.10 | 0 |
+
+Without the disturbed 8853, the aged network's median is 0.85 and its best 0.75, and `peak-ram`'s are 0.90 and 0.88. Agents then meet their target on three seeds.
 
 After the aged network's first three seeds we wrote that it mostly met its target. The next three showed that it doesn't. 0.8.0 has not run beside the first version.

@@ -23,5 +23,6 @@ def is_refused(step):
 def test_recover_stops_if_it_cannot_fetch_the_hand_overs(monkeypatch, stalls):
     visitor = Mock(follow=AsyncMock(return_value=False), wait=AsyncMock(return_value=not stalls))
     visitor.some_relays, visitor.ledger.leaping, visitor.ledger.roster.verdict_count = dict, stalls, 0
+    visitor.ledger.height = 1
     monkeypatch.setattr(recover, "Visit", lambda *_: visitor)
     assert is_refused(recover._look(visitor, 1)) == stalls

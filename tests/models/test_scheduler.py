@@ -212,10 +212,21 @@ def test_conversations_that_have_ended_are_evicted_before_those_that_go_on():
         host.world.run(5)
 
 
-def test_a_long_conversation_outlasts_short_ones_that_have_been_idle_longer():
+def long_among_short():
     host, long = Host(Profile("small", 2500, cache_tokens=20_000)), chat(prose("long", 12_000), max_tokens=1)
     for number in range(7):
         host.answer(long if number == 4 else chat(prose(f"short{number}", 3000), max_tokens=1), f"{number}")
+    return host, long
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A full cache trims every conversation")
+def test_a_long_conversation_loses_under_1000_tokens_to_short_ones():
+    host, long = long_among_short()
+    assert host.start(long, "4").generation.cached_tokens > 11_000
+
+
+def test_a_long_conversation_outlasts_short_ones_that_have_been_idle_longer():
+    host, long = long_among_short()
     oldest = host.start(chat(prose("short0", 3000), max_tokens=1), "0").generation.cached_tokens
     assert 12_000 - host.start(long, "4").generation.cached_tokens < min(1100, 3000 - oldest)
 
